@@ -128,6 +128,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [History at a million](history-at-a-million.md) | Yes |
 | [Alarms live in the historian](alarms.md) | Yes |
 | [SCADA](scada.md) | Yes |
+| [Who may say that there is no stop](is-there-a-stop.md) | Yes |
+| [One list of names, and `as`](names-that-tools-know.md) | Yes |
 | [How a browser logs in](console-login.md) | Yes |
 
 ## Keeping a fleet

@@ -1,4 +1,4 @@
-//! Batteries, capacitors, regulators and switches: how each is read from the grid, and how it moves.
+//! Batteries, capacitors, regulators, switches, site meters and car chargers: how each is read from the grid, and how it moves.
 //!
 //! A grid may use these tables' names for devices that are only played back. So a table is wired into the physics
 //! only if it has every column that the physics needs, such as a battery's `kwh`.
@@ -8,9 +8,11 @@ use std::time::Duration;
 
 use num_complex::Complex64;
 use poletop_language::{Diagnostic, Grid};
+use poletop_plan::vocabulary::{DeviceKind, INVERTER};
 
 use crate::feeder::STEP;
 use crate::inverter::follow;
+use crate::kinds::Kinds;
 use crate::wiring::{Places, Row, Wiring, rows};
 
 /// The usual regulator has 16 steps each way, of 5/8% each.
@@ -22,17 +24,21 @@ const BATTERY_EFFICIENCY: f64 = 0.95;
 
 type Read = fn(&Row, &Places, &[Wiring]) -> Result<Kind, Diagnostic>;
 
-/// Each table, with the columns that it needs. The second is the bus that it stands at.
-const TABLES: [(&str, &[&str], Read); 4] = [
+/// Each kind, with the columns that its table needs. The second is the bus that it stands at.
+const TABLES: [(&str, &[&str], Read); 6] = [
     ("battery", &["id", "bus", "rated_kw", "kwh"], battery),
     ("capacitor", &["id", "bus", "kvar"], capacitor),
     ("regulator", &["id", "bus"], regulator),
     ("switch", &["id", "near", "far", "closed"], switch),
+    ("meter", &["id", "bus"], |_, _, _| Ok(Kind::Meter)),
+    ("charger", &["id", "bus", "rated_kw"], charger),
 ];
 
 #[derive(Clone)]
 pub struct Apparatus {
-    pub table: &'static str,
+    pub table: Arc<str>,
+    /// Its inputs and outputs.
+    pub names: &'static DeviceKind,
     pub name: Arc<str>,
     /// Where it measures the voltage.
     pub bus: usize,
@@ -51,22 +57,30 @@ pub enum Kind {
     Regulator { tap: f64, moving_for: Duration },
     /// `feeds` is the bus at the end of the line that it opens. A tie is on no line, and stays open.
     Switch { feeds: Option<usize>, closed: bool },
+    /// It measures what its bus exports: all that its equipment gives, less the load.
+    Meter,
+    /// A car that is never full. `kw` is what it draws.
+    Charger { rated_kw: f64, kw: f64 },
 }
 
-/// Whether the grid gives this table what the physics needs. Buses and inverters always have it.
-pub fn is_wired(table: &str, grid: &Grid) -> bool {
-    let has = |column: &&str| grid.sheets.get(table).is_some_and(|sheet| sheet.column(column).is_some());
-    TABLES.iter().find(|(name, ..)| *name == table).is_none_or(|(_, columns, _)| columns.iter().all(has))
+pub fn columns_needed(kind: &str) -> &'static [&'static str] {
+    match kind {
+        INVERTER => &["id", "bus", "rated_kw"],
+        _ => TABLES.iter().find(|(name, ..)| *name == kind).map_or(&[], |(_, columns, _)| columns),
+    }
 }
 
 /// Adds each wired table's rows to the feeders that they stand on.
-pub fn install(grids: &[&Grid], places: &Places, wirings: &mut [Wiring]) -> Result<(), Diagnostic> {
-    for (table, columns, read) in TABLES {
-        let grids: Vec<&Grid> = grids.iter().copied().filter(|grid| is_wired(table, grid)).collect();
-        for row in rows(&grids, table, columns)?.values() {
-            let (feeder, bus) = place(row, 1, places)?;
-            let kind = read(row, places, wirings)?;
-            wirings[feeder].apparatus.push(Apparatus { table, name: row.text(0).into(), bus, kind, order: None });
+pub fn install(grids: &[&Grid], kinds: &Kinds, places: &Places, wirings: &mut [Wiring]) -> Result<(), Diagnostic> {
+    for (name, columns, read) in TABLES {
+        let names = DeviceKind::named(name).expect("the plant has only the kinds that the tools know");
+        for table in kinds.tables(name) {
+            let grids: Vec<&Grid> = grids.iter().copied().filter(|grid| kinds.is_wired(table, grid)).collect();
+            for row in rows(&grids, table, columns)?.values() {
+                let ((feeder, bus), kind) = (place(row, 1, places)?, read(row, places, wirings)?);
+                let (table, name) = (table.clone(), row.text(0).into());
+                wirings[feeder].apparatus.push(Apparatus { table, names, name, bus, kind, order: None });
+            }
         }
     }
     Ok(())
@@ -79,6 +93,11 @@ fn place(row: &Row, column: usize, places: &Places) -> Result<(usize, usize), Di
 fn battery(row: &Row, _: &Places, _: &[Wiring]) -> Result<Kind, Diagnostic> {
     let (rated_kw, kwh) = (row.within("rated_kw", 0.0..=1e9, 0.0)?, row.within("kwh", 1e-6..=1e9, 0.0)?);
     Ok(Kind::Battery { rated_kw, kwh, soc: row.within("soc", 0.0..=1.0, 0.5)?, kw: 0.0 })
+}
+
+fn charger(row: &Row, _: &Places, _: &[Wiring]) -> Result<Kind, Diagnostic> {
+    let rated_kw = row.within("rated_kw", 0.0..=1e9, 0.0)?;
+    Ok(Kind::Charger { rated_kw, kw: rated_kw })
 }
 
 fn capacitor(row: &Row, _: &Places, _: &[Wiring]) -> Result<Kind, Diagnostic> {
@@ -105,17 +124,6 @@ fn starts_closed(row: &Row) -> Result<bool, Diagnostic> {
     Ok(row.within("closed", 0.0..=1.0, 0.0)? >= 0.5)
 }
 
-/// The output that moves the devices of this table.
-pub fn output_of(table: &str) -> Option<&'static str> {
-    match table {
-        "battery" => Some("discharge"),
-        "capacitor" => Some("switch"),
-        "regulator" => Some("tap"),
-        "switch" => Some("close"),
-        _ => None,
-    }
-}
-
 impl Apparatus {
     pub fn order(&mut self, value: f64) {
         self.order = Some(value);
@@ -123,7 +131,8 @@ impl Apparatus {
 
     /// Moves on by one step. Before second 0 it `obeys` nothing.
     pub fn step(&mut self, obeys: bool, response: f64, voltage_pu: f64) {
-        let Some(order) = self.order.filter(|_| obeys) else { return };
+        let unasked = if let Kind::Charger { rated_kw, .. } = self.kind { Some(rated_kw) } else { None };
+        let Some(order) = self.order.filter(|_| obeys).or(unasked) else { return };
         match &mut self.kind {
             Kind::Battery { rated_kw, kwh, soc, kw } => {
                 let hours = STEP.as_secs_f64() / 3600.0;
@@ -143,6 +152,11 @@ impl Apparatus {
                 }
             }
             Kind::Switch { feeds, closed } => *closed = feeds.is_some() && order >= 0.5,
+            Kind::Charger { rated_kw, kw } => {
+                let wanted = follow((*kw).into(), order.clamp(0.0, *rated_kw).into(), response).re;
+                *kw = if voltage_pu == 0.0 { 0.0 } else { wanted };
+            }
+            Kind::Meter => {}
         }
     }
 
@@ -150,6 +164,7 @@ impl Apparatus {
     pub fn injection(&self, voltage_pu: f64) -> Complex64 {
         match self.kind {
             Kind::Battery { kw, .. } => kw.into(),
+            Kind::Charger { kw, .. } => (-kw).into(),
             Kind::Capacitor { kvar, closed: true } => Complex64::new(0.0, kvar * voltage_pu * voltage_pu),
             _ => Complex64::ZERO,
         }
@@ -170,6 +185,7 @@ impl Apparatus {
             Kind::Battery { soc, .. } => soc,
             Kind::Regulator { tap, .. } => tap,
             Kind::Capacitor { closed, .. } | Kind::Switch { closed, .. } => closed.into(),
+            Kind::Meter | Kind::Charger { .. } => 0.0,
         }
     }
 }

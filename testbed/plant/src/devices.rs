@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_language::Number;
+use poletop_plan::vocabulary::{LIMIT, REACTIVE};
 use poletop_plan::{DeviceName, Revision};
 use poletop_record::{Episode, Series, Time};
 use poletop_scenario::Devices;
@@ -11,7 +12,6 @@ use rand_distr::StandardNormal;
 use smallvec::{SmallVec, smallvec};
 
 use crate::Random;
-use crate::apparatus::output_of;
 use crate::feeder::{Feeder, Setpoint};
 use crate::inputs::{Input, Meter, Values};
 use crate::wiring::Wiring;
@@ -53,9 +53,9 @@ impl Body {
     /// Carries a setpoint out in the physics. An output that this device does not have does nothing.
     pub fn obey(self, now: Time, output: &str, value: Number, feeders: &mut [Feeder]) {
         match (self, output) {
-            (Body::Inverter(feeder, at), "limit") => feeders[feeder].command(now, at, Setpoint::Limit(value)),
-            (Body::Inverter(feeder, at), "reactive") => feeders[feeder].command(now, at, Setpoint::Reactive(value)),
-            (Body::Apparatus(feeder, at), _) if output_of(feeders[feeder].apparatus[at].table) == Some(output) => {
+            (Body::Inverter(feeder, at), LIMIT) => feeders[feeder].command(now, at, Setpoint::Limit(value)),
+            (Body::Inverter(feeder, at), REACTIVE) => feeders[feeder].command(now, at, Setpoint::Reactive(value)),
+            (Body::Apparatus(feeder, at), _) if feeders[feeder].apparatus[at].names.outputs.contains(&output) => {
                 feeders[feeder].apparatus[at].order(value.to_f64());
             }
             _ => {}
@@ -130,8 +130,8 @@ impl Device {
                 smallvec![Number::from_f64(kw.max(0.0)), feeders[feeder].limit_in_force(inverter), available_kw]
             }
             (Meter::Power, Body::Apparatus(feeder, at)) => {
-                let kw = feeders[feeder].apparatus[at].injection(1.0).re + self.noise(settings.noise_kw);
-                smallvec![Number::from_f64(kw)]
+                let kw = feeders[feeder].apparatus_kw(at)? + self.noise(settings.noise_kw);
+                smallvec![Number::from_f64(kw), Number::from_f64(feeders[feeder].apparatus[at].position())]
             }
             (Meter::Position, Body::Apparatus(feeder, at)) => {
                 smallvec![Number::from_f64(feeders[feeder].apparatus[at].position())]

@@ -9,7 +9,7 @@ use poletop_language::Number;
 use poletop_record::{Time, Totals};
 use poletop_scenario::{Quantity, Scenario};
 
-use crate::apparatus::Apparatus;
+use crate::apparatus::{Apparatus, Kind};
 use crate::flow::Flow;
 use crate::inverter::{Behaviour, Inverter, follow};
 use crate::tally::{Sample, Tally};
@@ -239,6 +239,17 @@ impl Feeder {
     /// What an inverter would be producing if nothing held it back.
     pub fn available_kw(&self, inverter: usize) -> f64 {
         self.lagging_sun * self.inverters[inverter].rated_kw.to_f64()
+    }
+
+    /// What one of its apparatus gives as its `power`. Another program's physics tells of none.
+    pub fn apparatus_kw(&self, at: usize) -> Option<f64> {
+        let apparatus = Some(&self.apparatus[at]).filter(|_| self.reported.is_none())?;
+        Some(match apparatus.kind {
+            Kind::Meter if self.flow.is_dead(apparatus.bus) => 0.0,
+            Kind::Meter => -self.drawn_kva[apparatus.bus].re,
+            Kind::Charger { kw, .. } => kw,
+            _ => apparatus.injection(1.0).re,
+        })
     }
 
     fn bus_count(&self) -> usize {

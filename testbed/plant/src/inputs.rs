@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Grid, Number};
+use poletop_plan::vocabulary::{BUS, DeviceKind, INVERTER, KINDS, POWER, VOLTAGE};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::apparatus::is_wired;
+use crate::kinds::Kinds;
 use crate::wiring::rows;
+
+const STAMP: &str = "stamp";
 
 pub type Values = SmallVec<[Number; 2]>;
 /// The readings that one input plays back, by device. It is `None` if the input plays nothing.
@@ -22,25 +25,17 @@ pub enum Meter {
     Position,
 }
 
-/// Each meter's input, the table of the devices that have it, its columns, and how many of those are always offered.
+/// How many of an input's columns are always offered.
 ///
 /// The others are offered only if a program of the scenario declares them. Every reading costs time and draws on its
 /// device's stream of chance, so a meter that nobody reads would slow a run and change its noise.
-const METERS: [(Meter, &str, &str, &[&str], usize); 13] = [
-    (Meter::Voltage, "voltage", "bus", &["pu"], 1),
-    (Meter::Power, "power", "inverter", &["kw", "limit_kw", "available_kw"], 2),
-    (Meter::Stamp, "stamp", "inverter", &["at_s"], 1),
-    (Meter::Voltage, "voltage", "inverter", &["pu"], 0),
-    (Meter::Voltage, "voltage", "battery", &["pu"], 0),
-    (Meter::Power, "power", "battery", &["kw"], 0),
-    (Meter::Position, "charge", "battery", &["soc"], 0),
-    (Meter::Voltage, "voltage", "capacitor", &["pu"], 0),
-    (Meter::Position, "closed", "capacitor", &["on"], 0),
-    (Meter::Voltage, "voltage", "regulator", &["pu"], 0),
-    (Meter::Position, "position", "regulator", &["tap"], 0),
-    (Meter::Voltage, "voltage", "switch", &["pu"], 0),
-    (Meter::Position, "position", "switch", &["closed"], 0),
-];
+fn always_offered(kind: &DeviceKind, input: &str) -> usize {
+    match (kind.name, input) {
+        (BUS, VOLTAGE) | (INVERTER, STAMP) => 1,
+        (INVERTER, POWER) => 2,
+        _ => 0,
+    }
+}
 
 /// An input's name, and the columns of each of its samples.
 pub struct Offered {
@@ -63,7 +58,10 @@ impl Clone for Offered {
 
 /// An input as the scenario's programs declare it.
 pub struct Declared {
+    /// To the equipment.
     pub name: String,
+    /// In the programs.
+    pub own_names: Vec<String>,
     pub table: String,
     pub key: String,
     /// All that any of the programs uses.
@@ -75,7 +73,10 @@ pub struct Declared {
 #[derive(Clone)]
 pub struct Input {
     pub table: String,
+    kind: Option<&'static DeviceKind>,
     pub offered: Offered,
+    /// What the programs call it. It is played back and recorded under these.
+    pub own_names: Vec<String>,
     /// The name of the key column, if a program of the scenario uses this input. Only then is it recorded.
     pub key: Option<String>,
     /// With the place of each offered column among the meter's.
@@ -91,11 +92,14 @@ pub struct Input {
 
 impl Input {
     /// The declared inputs, and every meter besides: an operator may deploy a program that the scenario never saw.
-    pub fn all(declared: Vec<Declared>, playbacks: &[&Grid], readings_only: bool) -> Vec<Input> {
-        let mut inputs: Vec<_> = declared.into_iter().map(|declared| Input::declared(declared, playbacks)).collect();
-        for (_, name, table, columns, always) in METERS {
-            if !inputs.iter().any(|input| &*input.offered.name == name && input.table == table) {
-                inputs.push(Input::new(table, Offered::new(name, &columns[..always]), None));
+    pub fn all(declared: Vec<Declared>, kinds: &Kinds, playbacks: &[&Grid], readings_only: bool) -> Vec<Input> {
+        let mut inputs: Vec<_> = declared.into_iter().map(|it| Input::declared(it, kinds, playbacks)).collect();
+        for (kind, table) in KINDS.iter().flat_map(|kind| kinds.tables(kind.name).map(move |table| (kind, &**table))) {
+            for &(name, columns) in kind.inputs {
+                if !inputs.iter().any(|input| &*input.offered.name == name && input.table == table) {
+                    let offered = Offered::new(name, &columns[..always_offered(kind, name)]);
+                    inputs.push(Input::new(table, Some(kind), offered, None));
+                }
             }
         }
         inputs.iter_mut().for_each(|input| input.is_only_played = readings_only);
@@ -104,34 +108,38 @@ impl Input {
 
     /// Offers every column of its meter, for a plant that is there to have any program tried on it.
     pub fn offer_everything(&mut self) {
-        if let Some((_, all)) = meter_of(&self.offered.name, &self.table).filter(|_| !self.is_ever_played) {
-            let whole = Input::new(&self.table, Offered::new(&self.offered.name, all), None);
+        if let Some((_, all)) = meter_of(&self.offered.name, self.kind).filter(|_| !self.is_ever_played) {
+            let whole = Input::new(&self.table, self.kind, Offered::new(&self.offered.name, all), None);
             (self.offered, self.meter) = (whole.offered, whole.meter);
         }
     }
 
-    fn declared(Declared { name, table, key, columns, is_kept }: Declared, playbacks: &[&Grid]) -> Input {
+    fn declared(declared: Declared, kinds: &Kinds, playbacks: &[&Grid]) -> Input {
+        let Declared { name, own_names, table, key, columns, is_kept } = declared;
         // A file need have only the columns that the programs use.
-        let is_ever_played = playbacks.iter().any(|files| files.sheets.contains_key(&name));
-        let offered = match METERS.iter().find(|meter| (meter.1, meter.2) == (&name, &table)) {
-            Some(&(.., all, always)) if !is_ever_played => {
+        let is_ever_played = playbacks.iter().any(|files| own_names.iter().any(|it| files.sheets.contains_key(it)));
+        let kind = kinds.of(&table);
+        let offered = match kind.and_then(|kind| Some((kind.columns_of(&name)?, always_offered(kind, &name)))) {
+            Some((all, always)) if !is_ever_played => {
                 let last_used = all.iter().rposition(|column| columns.iter().any(|used| used == column));
                 Offered::new(&name, &all[..last_used.map_or(1, |place| place + 1).max(always)])
             }
             _ => Offered::new(&name, &columns),
         };
-        let input = Input::new(&table, offered, Some(key));
-        Input { is_ever_played, is_kept, meter: input.meter.filter(|_| !is_kept), ..input }
+        let input = Input::new(&table, kind, offered, Some(key));
+        Input { own_names, is_ever_played, is_kept, meter: input.meter.filter(|_| !is_kept), ..input }
     }
 
-    fn new(table: &str, offered: Offered, key: Option<String>) -> Input {
+    fn new(table: &str, kind: Option<&'static DeviceKind>, offered: Offered, key: Option<String>) -> Input {
         let is_wanted = key.is_some() || !offered.columns.is_empty();
-        let meter = meter_of(&offered.name, table).filter(|_| is_wanted).and_then(|(meter, all)| {
+        let meter = meter_of(&offered.name, kind).filter(|_| is_wanted).and_then(|(meter, all)| {
             let places = offered.columns.iter().map(|column| all.iter().position(|name| **name == **column));
             Some((meter, places.collect::<Option<_>>()?))
         });
         Input {
             table: table.into(),
+            kind,
+            own_names: Vec::new(),
             offered,
             key,
             meter,
@@ -158,8 +166,8 @@ impl Input {
     }
 
     /// Whether a program waits for this input, and only the feeders' physics can give it.
-    pub fn needs_physics(&self, grid: &Grid) -> bool {
-        let is_measured = self.meter.is_some() && !self.measures(Meter::Stamp) && is_wired(&self.table, grid);
+    pub fn needs_physics(&self, kinds: &Kinds, grid: &Grid) -> bool {
+        let is_measured = self.meter.is_some() && !self.measures(Meter::Stamp) && kinds.is_wired(&self.table, grid);
         self.key.is_some() && self.played.is_none() && is_measured
     }
 
@@ -176,12 +184,13 @@ impl Input {
 
     /// What it would play from these files, for the devices that `is_wanted` picks.
     pub fn read(&self, files: &Grid, is_wanted: impl Fn(&str) -> bool) -> Result<Played, Diagnostic> {
-        let Some(key) = self.key.as_deref().filter(|_| files.sheets.contains_key(&*self.offered.name)) else {
+        let file = self.own_names.iter().find(|name| files.sheets.contains_key(*name));
+        let Some((key, file)) = self.key.as_deref().zip(file) else {
             return Ok(self.silence());
         };
         let columns: Vec<&str> = [key].into_iter().chain(self.offered.columns.iter().map(|column| &**column)).collect();
         let mut played = FxHashMap::default();
-        for (device, row) in rows(&[files], &self.offered.name, &columns)?.into_iter().filter(|(id, _)| is_wanted(id)) {
+        for (device, row) in rows(&[files], file, &columns)?.into_iter().filter(|(id, _)| is_wanted(id)) {
             played
                 .insert(device.into(), (1..columns.len()).map(|column| row.number(column)).collect::<Result<_, _>>()?);
         }
@@ -189,6 +198,12 @@ impl Input {
     }
 }
 
-pub fn meter_of(name: &str, table: &str) -> Option<(Meter, &'static [&'static str])> {
-    METERS.iter().find(|meter| (meter.1, meter.2) == (name, table)).map(|meter| (meter.0, meter.3))
+pub fn meter_of(name: &str, kind: Option<&DeviceKind>) -> Option<(Meter, &'static [&'static str])> {
+    let meter = match name {
+        VOLTAGE => Meter::Voltage,
+        POWER => Meter::Power,
+        STAMP => Meter::Stamp,
+        _ => Meter::Position,
+    };
+    Some((meter, kind?.columns_of(name)?))
 }

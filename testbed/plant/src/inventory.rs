@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::GridModel;
 use crate::inputs::{Declared, Input, Meter};
+use crate::kinds::Kinds;
 use crate::wiring::{Wiring, survey};
 
 pub struct Inventory {
@@ -144,10 +145,10 @@ fn other_pairings(scenario: &Scenario) -> Vec<(&ProgramText, &Grid)> {
 
 /// A feeder's buses, then its inverters, then its other apparatus, each with the controller that it belongs to.
 pub fn equipment(feeder: &Wiring) -> impl Iterator<Item = (DeviceName, &str)> {
-    let (bus, inverter) = (Arc::<str>::from("bus"), Arc::<str>::from("inverter"));
+    let bus = Arc::<str>::from("bus");
     let buses = feeder.buses.iter().enumerate().map(move |(index, wired)| (bus.clone(), &wired.name, index));
-    let inverters = feeder.inverters.iter().map(move |wired| (inverter.clone(), &wired.name, wired.bus));
-    let apparatus = feeder.apparatus.iter().map(|wired| (wired.table.into(), &wired.name, wired.bus));
+    let inverters = feeder.inverters.iter().map(|wired| (wired.table.clone(), &wired.name, wired.bus));
+    let apparatus = feeder.apparatus.iter().map(|wired| (wired.table.clone(), &wired.name, wired.bus));
     buses
         .chain(inverters)
         .chain(apparatus)
@@ -182,6 +183,7 @@ struct Found {
     areas: FxHashMap<String, Arc<str>>,
     devices: BTreeMap<DeviceName, Placed>,
     declared: Vec<Declared>,
+    kinds: Kinds,
     sets_limits: bool,
 }
 
@@ -190,6 +192,7 @@ impl Found {
         for member in Roster::of(grid).0 {
             self.areas.entry(member.name).or_insert(member.area.into());
         }
+        self.kinds.learn(program, grid);
         let gateways = Gateways::of(grid);
         for (index, relation) in program.relations.iter().enumerate() {
             let Some(table) = relation.device_table() else { continue };
@@ -229,13 +232,17 @@ impl Found {
     }
 
     fn declare(&mut self, input: &Relation, table: &str) {
-        let known = self.declared.iter().position(|known| known.name == input.name && known.table == table);
+        let known = self.declared.iter().position(|known| known.name == input.known_name() && known.table == table);
         let index = known.unwrap_or_else(|| {
-            let (name, key) = (input.name.clone(), input.columns[0].name.clone());
+            let (name, key) = (input.known_name().to_owned(), input.columns[0].name.clone());
             let is_kept = input.role != poletop_language::Role::Plain || poletop_protocol::report::is_clock(&name);
-            self.declared.push(Declared { name, table: table.into(), key, columns: Vec::new(), is_kept });
+            let (own_names, columns) = (Vec::new(), Vec::new());
+            self.declared.push(Declared { name, own_names, table: table.into(), key, columns, is_kept });
             self.declared.len() - 1
         });
+        if !self.declared[index].own_names.contains(&input.name) {
+            self.declared[index].own_names.push(input.name.clone());
+        }
         for column in &input.columns[1..] {
             if !self.declared[index].columns.contains(&column.name) {
                 self.declared[index].columns.push(column.name.clone());
@@ -248,14 +255,15 @@ impl Found {
         // Each is tried now, so that none fails in mid-run. The first comes last, and stays.
         let playbacks: Vec<&Grid> =
             scenario.later_readings().chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
-        let mut inputs = Input::all(std::mem::take(&mut self.declared), &playbacks, scenario.readings_only);
+        let mut inputs =
+            Input::all(std::mem::take(&mut self.declared), &self.kinds, &playbacks, scenario.readings_only);
         for files in playbacks {
             inputs.iter_mut().try_for_each(|input| input.play(files))?;
         }
 
         // A program that plays back all its inputs may run on a grid that is not electrical at all.
-        let feeders = match survey(grids) {
-            Err(_) if !inputs.iter().any(|input| input.needs_physics(&scenario.grid)) => Vec::new(),
+        let feeders = match survey(grids, &self.kinds) {
+            Err(_) if !inputs.iter().any(|input| input.needs_physics(&self.kinds, &scenario.grid)) => Vec::new(),
             surveyed => surveyed?,
         };
         let gateways: Vec<Gateways> = grids.iter().map(|grid| Gateways::of(grid)).collect();

@@ -15,6 +15,7 @@ mod flow;
 mod inputs;
 mod inventory;
 mod inverter;
+mod kinds;
 mod news;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it unpacks and starts another program")]
 pub mod opendss;

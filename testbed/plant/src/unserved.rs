@@ -3,14 +3,10 @@
 use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, Relation};
 use poletop_scenario::Scenario;
 
-use crate::apparatus::{is_wired, output_of};
 use crate::inputs::meter_of;
+use crate::kinds::Kinds;
 
-const METERS: &str = "it measures `voltage(bus; pu)`, `voltage(inverter; pu)`, \
-                      `power(inverter; kw, limit_kw, available_kw)` and `stamp(inverter; at_s)`";
-const ACTUATORS: &str = "it obeys `limit(inverter; kw)` and `reactive(inverter; kvar)`";
-const APPARATUS: &str =
-    "docs/plant.md gives the columns, inputs and outputs of batteries, capacitors, regulators and switches";
+const NAMES: &str = "docs/names.md lists the kinds of device, and docs/plant.md the columns that their tables need";
 
 /// A warning for each. A program that does not check is left for the run to refuse.
 pub fn unserved(scenario: &Scenario) -> Diagnostics {
@@ -33,25 +29,34 @@ pub fn unserved(scenario: &Scenario) -> Diagnostics {
 fn warning(program: &Program, relation: &Relation, scenario: &Scenario, playbacks: &[&Grid]) -> Option<Diagnostic> {
     let (name, table) = (relation.name.as_str(), program.relations[relation.device_table()?].name.as_str());
     let has_every_column = |all: &[&str]| relation.columns[1..].iter().all(|column| all.contains(&&*column.name));
-    let is_wired = scenario.deployments().iter().any(|(_, grid)| is_wired(table, grid));
-    let is_measured = is_wired && meter_of(name, table).is_some_and(|(_, all)| has_every_column(all));
-    let is_kept = relation.role != poletop_language::Role::Plain || poletop_protocol::report::is_clock(name);
+    let (mut kinds, grids) = (Kinds::default(), scenario.deployments());
+    grids.iter().for_each(|(_, grid)| kinds.learn(program, grid));
+    let kind = kinds.of(table).filter(|_| grids.iter().any(|(_, grid)| kinds.is_wired(table, grid)));
+    let is_measured = meter_of(relation.known_name(), kind).is_some_and(|(_, all)| has_every_column(all));
+    let is_kept =
+        relation.role != poletop_language::Role::Plain || poletop_protocol::report::is_clock(relation.known_name());
     let is_played = playbacks.iter().any(|files| files.sheets.contains_key(name));
-    let is_obeyed =
-        table == "inverter" && ["limit", "reactive"].contains(&name) || is_wired && output_of(table) == Some(name);
-    let warning = match relation.kind {
-        Kind::Input { .. } if !is_measured && !is_kept && !is_played && !scenario.readings_only => {
+    let is_obeyed = kind.is_some_and(|kind| kind.outputs.contains(&name));
+    let (warning, offered) = match relation.kind {
+        Kind::Input { .. } if !is_measured && !is_kept && !is_played && !scenario.readings_only => (
             Diagnostic::warning(format!("the plant never reports this `{name}`, so all such readings will be missing"))
-                .help(METERS)
-                .help(format!("anything else is played back from {name}.csv, in the scenario's `readings` folder"))
-        }
+                .help(format!("it can be played back from {name}.csv, in the scenario's `readings` folder")),
+            Vec::from_iter(
+                kind.iter().flat_map(|it| it.inputs).map(|(it, all)| format!("`{it}({table}; {})`", all.join(", "))),
+            ),
+        ),
         // Where readings are played back, nobody expects the setpoints to move them.
-        Kind::Output { .. } if relation.has_setpoints() && !is_obeyed && playbacks.is_empty() => {
-            Diagnostic::warning(format!("the plant records `{name}`, but it will have no effect on the grid"))
-                .help(ACTUATORS)
-        }
+        Kind::Output { .. } if relation.has_setpoints() && !is_obeyed && playbacks.is_empty() => (
+            Diagnostic::warning(format!("the plant records `{name}`, but it will have no effect on the grid")),
+            Vec::from_iter(kind.iter().flat_map(|it| it.outputs).map(|it| format!("`{it}`"))),
+        ),
         _ => return None,
     };
-    let warning = if output_of(table).is_some() { warning.help(APPARATUS) } else { warning };
-    Some(warning.at(&program.source, relation.span, ""))
+    let help = match offered.is_empty() {
+        true => NAMES.to_owned(),
+        false => {
+            format!("these devices have {}. If this is one of those, give its name after `as`", offered.join(", "))
+        }
+    };
+    Some(warning.help(help).at(&program.source, relation.span, ""))
 }

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use num_complex::Complex64;
 use poletop_language::{Diagnostic, Grid, Number, Sheet};
+use poletop_plan::vocabulary::INVERTER;
 use rustc_hash::FxHashMap;
 
 use crate::apparatus::{self, Apparatus};
+use crate::kinds::Kinds;
 
 /// By name, each bus's feeder and its place there.
 pub type Places = FxHashMap<Arc<str>, (usize, usize)>;
@@ -33,6 +35,7 @@ pub struct WiredBus {
 }
 
 pub struct WiredInverter {
+    pub table: Arc<str>,
     pub name: Arc<str>,
     pub bus: usize,
     pub rated_kw: Number,
@@ -40,7 +43,7 @@ pub struct WiredInverter {
 
 /// The feeders that have buses. Deploying a grid changes the model and not the wires: all equipment that any of these
 /// grids has is there from the start, where the first to mention it puts it.
-pub fn survey(grids: &[&Grid]) -> Result<Vec<Wiring>, Diagnostic> {
+pub fn survey(grids: &[&Grid], kinds: &Kinds) -> Result<Vec<Wiring>, Diagnostic> {
     let feeders = rows(grids, "feeder", &["id", "base_kv", "source_pu"])?;
     let buses = rows(grids, "bus", &["id", "feeder", "controller", "load_kw", "load_kvar"])?;
     let lines = rows(grids, "line", &["to_bus", "from_bus", "r_ohm", "x_ohm"])?;
@@ -67,15 +70,22 @@ pub fn survey(grids: &[&Grid]) -> Result<Vec<Wiring>, Diagnostic> {
     if let Some(stray) = buses.values().find(|bus| !places.contains_key(bus.text(0))) {
         return Err(stray.refuse(0, "the lines that lead here form a loop, and the plant's feeders are radial"));
     }
-    for inverter in rows(grids, "inverter", &["id", "bus", "rated_kw"])?.values() {
-        let (feeder, bus) = places[inverter.names(1, &buses, "bus")?.text(0)];
-        let rated_kw = inverter.number(2)?;
-        if rated_kw.to_f64() < 0.0 {
-            return Err(inverter.refuse(2, "a rating cannot be below 0"));
+    for table in kinds.tables(INVERTER) {
+        for inverter in rows(grids, table, apparatus::columns_needed(INVERTER))?.values() {
+            let (feeder, bus) = places[inverter.names(1, &buses, "bus")?.text(0)];
+            let rated_kw = inverter.number(2)?;
+            if rated_kw.to_f64() < 0.0 {
+                return Err(inverter.refuse(2, "a rating cannot be below 0"));
+            }
+            wirings[feeder].inverters.push(WiredInverter {
+                table: table.clone(),
+                name: inverter.text(0).into(),
+                bus,
+                rated_kw,
+            });
         }
-        wirings[feeder].inverters.push(WiredInverter { name: inverter.text(0).into(), bus, rated_kw });
     }
-    apparatus::install(grids, &places, &mut wirings)?;
+    apparatus::install(grids, kinds, &places, &mut wirings)?;
     Ok(wirings)
 }
 

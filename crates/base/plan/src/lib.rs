@@ -27,6 +27,7 @@ mod rows;
 pub mod schedule;
 mod shape;
 mod slice;
+pub mod vocabulary;
 pub mod write;
 
 pub use address::{Address, NotAnAddress};

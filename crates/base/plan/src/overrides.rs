@@ -10,7 +10,7 @@ use crate::{DeviceName, NodeId};
 
 /// The name of the override that a stop makes, and the output that it holds at zero.
 pub const STOP: &str = "stop";
-pub const LIMIT: &str = "limit";
+pub const LIMIT: &str = crate::vocabulary::LIMIT;
 
 /// What some overrides allow an output. The default allows anything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -103,6 +103,8 @@ pub struct Leaf {
 pub struct Input {
     pub device: DeviceName,
     pub name: Arc<str>,
+    /// What the equipment calls it, if that is not its name.
+    pub known_as: Option<Arc<str>>,
     /// The value columns, in the order that the engine takes them.
     pub columns: Arc<[Arc<str>]>,
     pub lane: Lane,
@@ -116,7 +118,15 @@ pub struct Input {
     pub is_scheduled: bool,
 }
 
-/// Three flags share the lane's byte. That is full, so the name of a schedule has a mark before it.
+impl Input {
+    /// The name under which the equipment offers it.
+    pub fn known_name(&self) -> &Arc<str> {
+        self.known_as.as_ref().unwrap_or(&self.name)
+    }
+}
+
+/// Three flags share the lane's byte. That is full, so the name of a schedule has a mark before it. Any other name that the
+/// equipment has for it follows a mark too.
 #[derive(Serialize, Deserialize)]
 struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
 
@@ -124,9 +134,12 @@ const TIMED: u8 = 1 << 7;
 const HELD: u8 = 1 << 6;
 const OPTIONAL: u8 = 1 << 5;
 const SCHEDULED: char = '@';
+const KNOWN_AS: char = '=';
 
 impl From<Input> for StoredInput {
-    fn from(Input { device, name, columns, lane, is_optional, is_timed, is_held, is_scheduled }: Input) -> StoredInput {
+    fn from(input: Input) -> StoredInput {
+        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_held, is_scheduled } = input;
+        let name = known_as.map_or(name.clone(), |other| format!("{name}{KNOWN_AS}{other}").into());
         let flags = (TIMED * u8::from(is_timed)) | (HELD * u8::from(is_held)) | (OPTIONAL * u8::from(is_optional));
         let name = if is_scheduled { format!("{SCHEDULED}{name}").into() } else { name };
         StoredInput(device, name, columns, lane | flags)
@@ -135,8 +148,11 @@ impl From<Input> for StoredInput {
 
 impl From<StoredInput> for Input {
     fn from(StoredInput(device, name, columns, byte): StoredInput) -> Input {
+        let (name, known_as) =
+            name.split_once(KNOWN_AS).map_or((name.clone(), None), |(own, other)| (own.into(), Some(other.into())));
         Input {
             device,
+            known_as,
             is_scheduled: name.starts_with(SCHEDULED),
             name: name.strip_prefix(SCHEDULED).map_or_else(|| name.clone(), Arc::from),
             columns,

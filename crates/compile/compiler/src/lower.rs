@@ -196,6 +196,7 @@ impl<'a> Lowering<'a> {
         Input {
             device: self.device(cell),
             name: self.names[relation].clone(),
+            known_as: self.ground.relation(cell).known_as.as_deref().map(Arc::from),
             columns: self.columns[relation].clone(),
             lane: 0,
             is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },

@@ -16,6 +16,7 @@ mod program;
 mod source;
 mod syntax;
 mod unfolding;
+mod vocabulary;
 
 pub use bounding::OwnBounds;
 pub use diagnostic::words::{closest, counted};

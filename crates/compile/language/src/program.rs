@@ -126,6 +126,8 @@ pub struct Stratum {
 #[derive(Clone, Debug)]
 pub struct Relation {
     pub name: String,
+    /// The name after `as`, by which the equipment and the tools know a table or an input. An output takes that as its `name`.
+    pub known_as: Option<String>,
     pub kind: Kind,
     pub role: Role,
     pub columns: Vec<Column>,

@@ -190,3 +190,22 @@ fn a_table_is_a_type_if_its_ids_are_its_own() {
     assert_eq!(program("id: text", "fact named(name: text) everywhere. both(T) if t(T, _), named(T)."), Ok(()));
     assert!(program("id: bus", typed).unwrap_err().contains("type this column by `bus`"));
 }
+
+#[test]
+fn the_page_of_names_tells_the_truth() {
+    let page = fs::read_to_string("../../../docs/names.md").unwrap();
+    let program = check("names.rules", page.split("```").nth(1).unwrap().trim_start_matches("rules")).unwrap();
+    assert!(program.warnings.is_empty(), "{}", program.warnings);
+    assert_eq!(Vec::from_iter(program.inputs_known_as("power").map(|(_, table)| table)), ["home", "meter"]);
+    assert!(program.output("limit").is_some() && program.relation_named("export").is_none());
+
+    let inverters = |declarations: &str| {
+        let tables = "table pump(id; controller) at controller. table battery(id; controller) at controller.";
+        check("it.rules", &format!("{tables} {declarations}")).unwrap().inverter_tables().join(" ")
+    };
+    assert_eq!(inverters("output limit(pump; kw: number) at pump hold."), "pump inverter");
+    assert_eq!(inverters("output limit(battery; kw: number) at battery hold."), "inverter");
+    assert_eq!(inverters("input kw(pump; kw: number) at pump as power."), "pump inverter");
+    assert_eq!(inverters("input power(pump; kw: number) at pump. table inverter(id; pump) at pump."), "inverter");
+    assert_eq!(inverters("table inverter(id; pump) at pump as meter."), "");
+}

@@ -21,6 +21,7 @@ fn main() -> anyhow::Result<()> {
             let (feeder, lost) = (customer % FEEDERS, 3.0 * random.f64());
             lost_kwh += lost;
             totals.add(TotalRow {
+                drawn_kwh: None,
                 device: format!("f{feeder}i{}", customer / FEEDERS),
                 feeder: Some(format!("f{feeder}")),
                 metered_s: 86_400.0 - 60.0 * random.f64(),

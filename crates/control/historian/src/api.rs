@@ -157,6 +157,9 @@ pub struct ReportRow {
     /// The part of `energy_kwh` that was produced while the loss was not known.
     #[serde(default)]
     pub unassessed_kwh: f64,
+    /// What was taken from the grid while the loss was known, as to charge a battery. `energy_kwh` is less by that.
+    #[serde(default)]
+    pub drawn_kwh: f64,
     pub failsafe_h: f64,
     /// How much of those dates, up to now, its customers have a record for. The rest is gaps.
     pub recorded_percent: f64,

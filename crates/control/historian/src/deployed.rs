@@ -9,6 +9,7 @@ use poletop_inspect::api::{Cell, GridModel, Periods, Site, SiteState, Table};
 use poletop_language::{Grid, Kind, Program, Relation, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
+use poletop_plan::vocabulary::INVERTER;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -16,7 +17,7 @@ use crate::layout::{Layout, cell, number};
 use crate::moves::Moves;
 use crate::places::{self, Changes, NewGrid, Place, Places};
 use crate::references::{self, References};
-use crate::store::{CUSTOMERS, Store, Time};
+use crate::store::{Store, Time};
 use crate::{lock, now_ms};
 
 /// ANSI C84.1 range A. A feeder's `ceiling` fact takes the place of the top.
@@ -149,13 +150,19 @@ impl Deployed {
         *self.place(table, id).gateway == *gateway || self.moves.had(gateway, table, id, time)
     }
 
-    /// The table of the devices of an input or an output. The usual inputs are read even if the program has none.
+    /// The table of the devices of one of the program's inputs or outputs.
     pub fn table_of(&self, relation: &str) -> &str {
         let program = &self.program;
-        match program.relation_named(relation).and_then(|id| program.relations[id].device_table()) {
-            Some(table) => &program.relations[table].name,
-            None => usual_table_of(relation),
-        }
+        program.relation_named(relation).and_then(|id| program.table_of(&program.relations[id])).unwrap_or_default()
+    }
+
+    /// What the devices of a table are, if that is known.
+    pub fn kind_of(&self, table: &str) -> Option<&'static str> {
+        if self.has_inverters(table) { Some(INVERTER) } else { self.program.kind_of(table).map(|kind| kind.name) }
+    }
+
+    pub fn has_inverters(&self, table: &str) -> bool {
+        self.layout.inverter_tables.iter().any(|it| it == table)
     }
 
     /// The input or state of this name, if the program has one.
@@ -174,7 +181,8 @@ impl Deployed {
 
     /// Each with its feeder.
     pub fn customers(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
-        self.places(CUSTOMERS).map(|(id, place)| (id, place.feeder.as_deref()))
+        let inverters = self.layout.inverter_tables.iter().flat_map(|table| self.places(table));
+        inverters.map(|(id, place)| (id, place.feeder.as_deref()))
     }
 
     pub fn has_device(&self, id: &str) -> bool {
@@ -183,15 +191,6 @@ impl Deployed {
 
     pub fn ceiling_pu(&self, feeder: &str) -> f64 {
         self.ceilings.get(feeder).copied().unwrap_or(USUAL_CEILING_PU)
-    }
-}
-
-/// The devices of the relations that the historian knows by name.
-pub fn usual_table_of(relation: &str) -> &'static str {
-    match relation {
-        "voltage" => "bus",
-        "power" | "limit" => CUSTOMERS,
-        _ => "",
     }
 }
 

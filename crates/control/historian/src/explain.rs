@@ -108,8 +108,9 @@ impl<'a> Evidence<'a> {
     fn summaries(&self, gateway: &str) -> Summaries<'a> {
         let (mut all, periods) = (Summaries::default(), self.periods.get(gateway).into_iter().flatten());
         for (name, summary) in periods.flat_map(|it| it.inputs()) {
-            if *name.device.table == *self.deployed.table_of(&name.name) {
-                all.entry((&name.name, &name.device.id)).or_default().push((name, summary));
+            let mut inputs = self.deployed.program.inputs_known_as(&name.name);
+            if let Some((input, _)) = inputs.find(|(_, table)| **table == *name.device.table) {
+                all.entry((&input.name, &name.device.id)).or_default().push((name, summary));
             }
         }
         all
@@ -128,7 +129,7 @@ impl<'a> Evidence<'a> {
         let values = match summaries.get(&(&*input.name, device)) {
             Some(all) if moment == Moment::Worst && !all.iter().all(|&(name, it)| is_unbroken(input, name, it)) => None,
             Some(all) => all.last().and_then(|(name, summary)| pick(input, &name.columns, summary.last.as_ref()?)),
-            None if is_clock(&input.name) => {
+            None if is_clock(input.known_name()) => {
                 periods.last().and_then(|it| pick(input, &["day", "hour"], &it.period.calendar?))
             }
             None => None,
@@ -305,7 +306,7 @@ fn inputs_of(program: &Program, rule: RuleId) -> String {
         }
     }
     let inputs = read.into_iter().map(|id| &program.relations[id]).filter(|it| it.kind.is_input());
-    Vec::from_iter(inputs.map(|it| &*it.name)).join(" ")
+    Vec::from_iter(inputs.flat_map(|it| [&it.name].into_iter().chain(&it.known_as)).map(String::as_str)).join(" ")
 }
 
 fn find<'r>(all: &'r Reasons, row: &SetpointRow) -> Option<&'r Reason> {

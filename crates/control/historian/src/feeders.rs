@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use poletop_inspect::api::{Cell, Devices, FeederSums, ROUNDING_KW, Table, tolerance_kw};
+use poletop_plan::vocabulary::{BUS, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::deployed::{Deployed, usual_table_of};
+use crate::deployed::Deployed;
 use crate::places::Place;
 use crate::store::plus;
 
@@ -50,9 +51,9 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
     }
     let feeder = |place: &Place| place.feeder.clone().unwrap_or_default();
     let tables = tables_of_readings(deployed, devices);
-    let named = |name| tables.iter().filter(move |it| it.table.name == name);
+    let named = |name| tables.iter().filter(move |it| it.known_as == name);
     // Of several phases, `pu` is the highest.
-    let voltages = named("voltage").flat_map(|it| it.numbers(deployed, "pu").chain(it.numbers(deployed, "lowest_pu")));
+    let voltages = named(VOLTAGE).flat_map(|it| it.numbers(deployed, PU).chain(it.numbers(deployed, LOWEST_PU)));
     for (id, place, pu) in voltages {
         let (figures, bus) = (feeders.entry(feeder(place)).or_default(), || place.bus.clone().unwrap_or(id.to_owned()));
         if figures.lowest_pu.as_ref().is_none_or(|(lowest, _)| pu < *lowest) {
@@ -67,17 +68,22 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
         let table = named(name).rfind(|it| it.kind == kind && it.table.columns.iter().any(|it| it == column));
         table.into_iter().flat_map(move |it| it.numbers(deployed, column))
     };
-    for (_, place, _) in fullest("voltage", "bus", "lowest_pu") {
+    for (_, place, _) in fullest(VOLTAGE, BUS, LOWEST_PU) {
         feeders.entry(feeder(place)).or_default().lowest_phases += 1;
     }
     let mut powers = FxHashMap::default();
-    for (id, place, kw) in fullest("power", deployed.table_of("limit"), "kw") {
-        let figures = feeders.entry(feeder(place)).or_default();
-        figures.output_kw = plus(figures.output_kw, Some(kw));
-        powers.insert(id, kw);
+    for kind in named(POWER).map(|it| it.kind).unique() {
+        for (id, place, kw) in fullest(POWER, kind, KW) {
+            powers.insert((kind, id), kw);
+            if deployed.has_inverters(kind) {
+                let figures = feeders.entry(feeder(place)).or_default();
+                figures.output_kw = plus(figures.output_kw, Some(kw));
+            }
+        }
     }
     for table in &devices.setpoints {
-        for (id, place, row) in (OfDevices { table, kind: deployed.table_of(&table.name) }).rows(deployed) {
+        let kind = devices.device_tables.get(&table.name).map_or(deployed.table_of(&table.name), String::as_str);
+        for (id, place, row) in (OfDevices { table, kind, known_as: &table.name, name: &table.name }).rows(deployed) {
             let (figures, source) =
                 (feeders.entry(feeder(place)).or_default(), row.last().map(Cell::to_string).unwrap_or_default());
             if source == "unwritten" {
@@ -88,7 +94,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
                 figures.has_a_known_failsafe |= source != "presumed";
                 figures.has_a_presumed_failsafe |= source == "presumed";
             }
-            if table.name != "limit" {
+            if table.name != LIMIT {
                 continue;
             }
             let Some(&Cell::Number(limit)) = row.get(1) else {
@@ -99,7 +105,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             if ["rule", "override"].contains(&&*source) && limit < rated - ROUNDING_KW {
                 (figures.curtailed, figures.withheld_kw) = (figures.curtailed + 1, figures.withheld_kw + rated - limit);
             }
-            match powers.get(id).filter(|_| source != "presumed" && source != "dropped") {
+            match powers.get(&(kind, id)).filter(|_| source != "presumed" && source != "dropped") {
                 Some(&kw) if kw > limit + tolerance_kw(rated) => figures.ignoring.push((id.to_owned(), kw, limit)),
                 Some(_) => {}
                 None => figures.unmetered.push(id.to_owned()),
@@ -118,28 +124,36 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
     feeders
 }
 
-/// What the usual input of this name is called among the [`readings`], if the program's is at other devices.
-pub fn beside_the_programs(input: &str) -> &'static str {
-    if input == "voltage" { "usual voltage" } else { "usual power" }
+/// What an input that the program does not declare is called among the [`readings`].
+pub fn name_of_watched<'a>(deployed: &Deployed, input: &'a str) -> &'a str {
+    match deployed.input(input) {
+        None => input,
+        Some(_) if input == VOLTAGE => "usual voltage",
+        Some(_) => "usual power",
+    }
 }
 
 /// Each input with each of its devices, and whether that was read. For one that the program declares, that is as the
 /// program has it.
 pub fn readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str, bool)> {
     let of_input = |table: OfDevices<'a>| {
-        let ((name, kind), missing) = (table.input(), BTreeSet::from_iter(table.missing(deployed, devices)));
-        let input = if kind == deployed.table_of(name) { name } else { beside_the_programs(name) };
-        deployed.places(kind).map(move |(id, _)| (input, id, !missing.contains(id)))
+        let missing = BTreeSet::from_iter(table.missing(deployed, devices));
+        deployed.places(table.kind).map(move |(id, _)| (table.name, id, !missing.contains(id)))
     };
     tables_of_readings(deployed, devices).into_iter().unique_by(|it| it.input()).flat_map(of_input).collect()
 }
 
-/// The program's own come first. Any other of the same name is a usual one.
+/// The program's own come first. The others name the table of their devices in their first column.
 fn tables_of_readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<OfDevices<'a>> {
     let mut names = BTreeSet::new();
-    let with_its_kind = |table: &'a Table| match names.insert(&table.name) && deployed.input(&table.name).is_some() {
-        true => OfDevices { table, kind: deployed.table_of(&table.name) },
-        false => OfDevices { table, kind: usual_table_of(&table.name) },
+    let with_its_kind = |table: &'a Table| match deployed.input(&table.name).filter(|_| names.insert(&table.name)) {
+        Some(own) => {
+            OfDevices { table, kind: deployed.table_of(&own.name), known_as: own.known_name(), name: &own.name }
+        }
+        None => {
+            let kind = table.columns.first().map_or("", String::as_str);
+            OfDevices { table, kind, known_as: &table.name, name: name_of_watched(deployed, &table.name) }
+        }
     };
     devices.readings.iter().map(with_its_kind).collect()
 }
@@ -150,11 +164,15 @@ struct OfDevices<'a> {
     table: &'a Table,
     /// The table of the grid model that has its devices.
     kind: &'a str,
+    /// To the equipment.
+    known_as: &'a str,
+    /// Among the [`readings`].
+    name: &'a str,
 }
 
 impl<'a> OfDevices<'a> {
     fn input(self) -> (&'a str, &'a str) {
-        (&self.table.name, self.kind)
+        (self.known_as, self.kind)
     }
 
     /// The devices that have no row. One that was summed has all its readings.

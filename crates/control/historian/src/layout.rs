@@ -18,6 +18,8 @@ pub struct Layout {
     /// The name of the site of each of those.
     pub sites: BTreeMap<String, String>,
     pub places: Places,
+    /// Their devices are the customers.
+    pub inverter_tables: Vec<String>,
 }
 
 impl Layout {
@@ -46,6 +48,7 @@ impl Layout {
             sites: gateways.iter().filter_map(|&(at, name, _)| Some((name.to_owned(), site(at)?))).collect(),
             gateways: gateways.iter().map(|&(_, name, is_optional)| (name.to_owned(), is_optional)).collect(),
             places,
+            inverter_tables: program.inverter_tables().into_iter().map(str::to_owned).collect(),
         })
     }
 }

@@ -1,6 +1,6 @@
 //! Turns the gateways' summaries of one minute into rows. A gateway sums up whatever it reads; the meaning is given here.
 //!
-//! It knows `voltage(pu)`, `power(kw, available_kw)` and `limit` by name. The program need not read them.
+//! It knows voltages, powers and limits by [the equipment's names](poletop_plan::vocabulary). The program need not read them.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use poletop_language::{Number, Relation};
+use poletop_plan::vocabulary::{AVAILABLE_KW, BUS, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::deployed::Deployed;
 use crate::explain::{self, Replay};
 use crate::places::{self, Places};
-use crate::store::{Batch, CUSTOMERS, DeviceRow, FeederRow, SetpointRow, Time};
+use crate::store::{Batch, DeviceRow, FeederRow, SetpointRow, Time};
 
 /// The rows of so many periods are made on one core.
 const PERIODS_IN_A_RUN: usize = 512;
@@ -84,8 +85,9 @@ impl<'c> Opened<'c> {
         let mut devices: BTreeMap<(&str, &str), Device> = BTreeMap::new();
         self.inputs().for_each(|it| devices.entry((&it.0.device.table, &it.0.device.id)).or_default().inputs.push(it));
         self.outputs().for_each(|(device, name, it)| devices.entry(device).or_default().outputs.push((name, it)));
-        let (power, table) = (deployed.input("power"), deployed.table_of("power"));
-        devices.iter_mut().filter(|(name, _)| name.0 == table).for_each(|(_, device)| device.power = power);
+        for (power, table) in deployed.program.inputs_known_as(POWER) {
+            devices.iter_mut().filter(|(name, _)| name.0 == table).for_each(|(_, device)| device.power = Some(power));
+        }
         devices
     }
 
@@ -124,7 +126,7 @@ impl Device<'_> {
 
     /// The lowest and the highest.
     fn voltages(&self) -> Option<(f64, f64)> {
-        let parts = ["pu", "lowest_pu"].into_iter().flat_map(|column| self.spreads("voltage", [column]));
+        let parts = [PU, LOWEST_PU].into_iter().flat_map(|column| self.spreads(VOLTAGE, [column]));
         let parts = parts.map(|([it], _)| (it.least.to_f64(), it.most.to_f64()));
         parts.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
     }
@@ -137,10 +139,23 @@ impl Device<'_> {
         let is_sound =
             |(name, it): (&str, &Spread)| range(name).is_none_or(|all| all.contains(it.least) && all.contains(it.most));
         let parts = self
-            .spreads("power", columns)
+            .spreads(POWER, columns)
             .into_iter()
             .filter(|(spreads, _)| columns.into_iter().zip(spreads).all(is_sound));
         parts.map(kwh).reduce(|one, other| (one.0 + other.0, one.1 + other.1))
+    }
+
+    /// What it draws is not lost. Nor is more lost than its lowest limit could withhold, if no other setpoint holds it back: the
+    /// rest went elsewhere, as into a battery of its own.
+    fn lost_kwh(&self) -> Option<f64> {
+        let is_known = |it: &OutputSummary| it.ms[Control::Unwritten.place()] == 0;
+        let is_idle = |it: &OutputSummary| is_known(it) && [it.values.least, it.values.most] == [Number::ZERO; 2];
+        let (limits, others): (Vec<_>, Vec<_>) = self.outputs.iter().copied().partition(|(name, _)| *name == LIMIT);
+        let limit = limits.first().filter(|(_, it)| is_known(it) && others.iter().all(|(_, it)| is_idle(it)));
+        let available = self.spreads(POWER, [AVAILABLE_KW]).into_iter().map(|([it], _)| it.most).max()?;
+        let most_kw = limit.map_or(f64::INFINITY, |(_, it)| available.to_f64() - it.values.least.to_f64());
+        let lost_kw = |[kw, available]: [f64; 2]| (available - kw.max(0.0)).min(most_kw).max(0.0);
+        self.energy([KW, AVAILABLE_KW], lost_kw).map(|(kwh, _)| kwh)
     }
 
     fn mean_kw(&self, column: &str) -> Option<f64> {
@@ -184,7 +199,7 @@ impl Metered {
             others.fold(span(row), |[began, ended], it| [began.min(it.span[0]), ended.max(it.span[1])]);
         let left = (ended - began - by_others).max(0.0);
         if by_others > 0.0 && row.metered_s > left {
-            let energies = [&mut row.energy_kwh, &mut row.lost_kwh, &mut row.unassessed_kwh];
+            let energies = [&mut row.energy_kwh, &mut row.lost_kwh, &mut row.unassessed_kwh, &mut row.drawn_kwh];
             energies.into_iter().flatten().for_each(|kwh| *kwh *= left / row.metered_s);
             row.metered_s = left;
         }
@@ -243,7 +258,8 @@ pub fn rows(
             all[run[0].batch].append(made.unwrap_or_else(|| rows_of(run, Some(&mut metered))));
         }
     };
-    let count = || places.get(CUSTOMERS).into_iter().flatten().filter_map(|(_, it)| it.feeder.as_deref()).counts();
+    let tables = deployed.layout.inverter_tables.iter().filter_map(|table| places.get(table));
+    let count = || tables.flatten().filter_map(|(_, it)| it.feeder.as_deref()).counts();
     let ((), inverters) = rayon::join(gather, count);
     add_peaks(&mut all, &places, deployed);
     for row in all.iter_mut().flat_map(|batch| batch.feeders.values_mut()) {
@@ -281,20 +297,22 @@ fn add_rows(
     for (&(table, id), device) in &devices {
         let place = places::find(places, table, id);
         let place = place.is_nowhere().then(|| deployed.changes.last_place(table, id)).flatten().unwrap_or(place);
-        let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
-        let (energy_kwh, metered_s) = device.energy(["kw"], |[kw]| kw).unzip();
-        let lost = device.energy(["kw", "available_kw"], |[kw, available]| (available - kw).max(0.0));
-        let assessed_kwh = device.energy(["kw", "available_kw"], |[kw, _]| kw).map_or(0.0, |(kwh, _)| kwh);
+        let voltages = device.voltages().or_else(|| devices.get(&(BUS, place.bus.as_deref()?))?.voltages());
+        let (energy_kwh, metered_s) = device.energy([KW], |[kw]| kw).unzip();
+        let drawn = device.energy([KW, AVAILABLE_KW], |[kw, _]| if kw < 0.0 { -kw } else { 0.0 });
+        let assessed_kwh = device.energy([KW, AVAILABLE_KW], |[kw, _]| kw).map_or(0.0, |(kwh, _)| kwh);
         let mut row = DeviceRow {
             time,
             began: Some(Time(opened.period.began_ms.saturating_add(source.page.to_unix_ms))),
             seconds: seconds(opened.period.length_ms),
             kind: table.to_owned(),
+            known_as: deployed.kind_of(table).map(str::to_owned),
             device: id.to_owned(),
             feeder: place.feeder.as_deref().map(str::to_owned),
             metered_s: metered_s.unwrap_or(0.0),
             energy_kwh,
-            lost_kwh: lost.map(|(kwh, _)| kwh),
+            lost_kwh: device.lost_kwh(),
+            drawn_kwh: drawn.map(|(kwh, _)| kwh),
             unassessed_kwh: energy_kwh.map(|kwh| kwh - assessed_kwh),
             lowest_pu: voltages.map(|(lowest, _)| lowest),
             highest_pu: voltages.map(|(_, highest)| highest),
@@ -315,16 +333,16 @@ fn add_rows(
             };
             explain::add_reasons(&mut setpoint, summary, replay);
             setpoint.cause = opened.held_back(summary).or(setpoint.cause);
-            limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == "limit"));
+            limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == LIMIT));
             batch.setpoints.push(setpoint);
         }
         if let Some(feeder) = &row.feeder {
-            let [output_kw, available_kw, limit_kw] = [device.mean_kw("kw"), device.mean_kw("available_kw"), limit_kw]
-                .map(|it| it.filter(|_| is_last && table == CUSTOMERS));
+            let [output_kw, available_kw, limit_kw] = [device.mean_kw(KW), device.mean_kw(AVAILABLE_KW), limit_kw]
+                .map(|it| it.filter(|_| is_last && deployed.has_inverters(table)));
             let (lowest_pu, highest_pu) = (row.lowest_pu, row.highest_pu);
             let first = || FeederRow { time, feeder: feeder.clone(), ..<_>::default() };
             let sums = batch.feeders.entry(feeder.clone()).or_insert_with(first);
-            let recorded = (is_last && table == CUSTOMERS).into();
+            let recorded = (is_last && deployed.has_inverters(table)).into();
             sums.add(&FeederRow {
                 lowest_pu,
                 highest_pu,

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use jiff::civil::{self, Date};
 use jiff::{SignedDuration, Span, Timestamp};
+use poletop_plan::vocabulary::{LIMIT, VOLTAGE};
 
 use crate::api::{Past, Report, ReportQuery, ReportRow};
 use crate::store::{DeviceRow, FeederRow, Name, SetpointRow, Store, Time, TotalRow, Totals};
@@ -64,7 +65,7 @@ pub fn why(store: &Store, device: &str, at: Time) -> Result<Past> {
     let trouble_s = |row: &SetpointRow| row.failsafe_s + row.unwritten_s.unwrap_or(0.0);
     let worst = setpoints
         .iter()
-        .max_by(|a, b| trouble_s(a).total_cmp(&trouble_s(b)).then((a.output == "limit").cmp(&(b.output == "limit"))));
+        .max_by(|a, b| trouble_s(a).total_cmp(&trouble_s(b)).then((a.output == LIMIT).cmp(&(b.output == LIMIT))));
     let summary = match worst {
         Some(setpoint) => sentence(setpoint) + &unwatched(setpoint, &measured).unwrap_or_default(),
         None if !measured.is_empty() => format!("No setpoint of {device} is recorded for that time."),
@@ -111,7 +112,7 @@ pub fn sentence(row: &SetpointRow) -> String {
     let ("", Some(value), Some(least), Some(most)) = (&*not_the_rules, &row.value, &row.least, &row.most) else {
         return not_the_rules;
     };
-    let Some(rated) = row.rated_kw.filter(|_| output == "limit") else {
+    let Some(rated) = row.rated_kw.filter(|_| output == LIMIT) else {
         let was = if least == most { format!("at {value}") } else { format!("between {least} and {most}") };
         return format!("The rules had {output} of {device} {was}.");
     };
@@ -126,7 +127,7 @@ pub fn sentence(row: &SetpointRow) -> String {
     // The rule is that of the period's end, so it explains only a limit that was still in force then.
     let agrees = |gives: f64| is_a_limit(gives) && (gives - value).abs() <= NEAR_SHARE * rated;
     let rule = row.rule.as_ref().filter(|_| is_a_limit(*value) && row.rule_value.is_some_and(agrees));
-    let ignores_voltage = rule.and(row.rule_inputs.as_ref()).is_some_and(|all| !all.split(' ').contains(&"voltage"));
+    let ignores_voltage = rule.and(row.rule_inputs.as_ref()).is_some_and(|all| !all.split(' ').contains(&VOLTAGE));
     let why = match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu), rule) {
         (Some(bus), Some((pu, ceiling)), _) if pu > ceiling - NEAR_PU && !ignores_voltage => {
             let how = if pu > ceiling { "over" } else { "close to" };
@@ -181,6 +182,7 @@ pub fn report(store: &Store, query: &ReportQuery, now: Time) -> Result<Report> {
             energy_kwh: sum.energy_kwh,
             lost_kwh: sum.lost_kwh,
             unassessed_kwh: sum.unassessed_kwh.unwrap_or(0.0),
+            drawn_kwh: sum.drawn_kwh.unwrap_or(0.0),
             failsafe_h: sum.failsafe_s / 3_600.0,
             recorded_percent: (100.0 * sum.metered_s / span_s / customers.max(1) as f64).min(100.0),
         }

@@ -8,13 +8,15 @@ use std::sync::{Arc, OnceLock};
 use indexmap::IndexMap;
 use itertools::Itertools;
 use poletop_controller::inspect::{Checkup, Entry, Form, Heading, Measure, Required};
-use poletop_language::{Gateways, Grid, Home, Number, Program, Relation, Sheet, Type};
-use poletop_plan::{NodeId, SiteId};
+use poletop_language::{Gateways, Grid, Home, Number, Program, Relation, RelationId, Sheet, Type};
+use poletop_plan::{NodeId, SiteId, vocabulary};
 use poletop_protocol::message::encode;
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHasher};
 
 use crate::api::{Feeder, ROUNDING_KW, tolerance_kw};
+use crate::readings::Device;
+use crate::watched::watched_inputs;
 use crate::world::Atlas;
 
 /// Places in [`Census::tables`].
@@ -40,6 +42,8 @@ pub struct Census {
     pub feeders: Vec<Feeder>,
     /// Buses, inverters, and then any others that the program has inputs or outputs at.
     pub tables: Vec<(Arc<str>, Vec<Member>)>,
+    /// A program for each of the inputs that the control room watches, and that the program in force lacks.
+    pub watched: Vec<Program>,
     /// By first host.
     pub forms: FxHashMap<NodeId, HostForm>,
     /// The devices that are in no form.
@@ -67,8 +71,10 @@ pub struct HostForm {
 impl Census {
     pub fn take(atlas: &Atlas) -> Census {
         let (program, grid) = (&atlas.program, &atlas.deployed);
-        let own = program.relations.iter().filter_map(|it| table_of(program, it));
-        let names = Vec::from_iter(["bus", "inverter"].into_iter().chain(own).unique());
+        let (own, inverters) =
+            (program.relations.iter().filter_map(|it| program.table_of(it)), atlas.inverter_tables());
+        let first = [vocabulary::BUS, inverters.first().copied().unwrap_or_default()];
+        let names = Vec::from_iter(first.into_iter().chain(inverters.iter().copied()).chain(own).unique());
         let (rows, gateways) = (RowFinder::new(program, grid), Gateways::of(grid));
         let mut feeders = IndexMap::<&str, Feeder, FxBuildHasher>::default();
         for (sheet, row) in rows_of(grid, "feeder") {
@@ -87,7 +93,7 @@ impl Census {
                 let entry = feeders.entry(id);
                 let (place, feeder) =
                     (entry.index(), entry.or_insert_with(|| Feeder { id: id.into(), ..Feeder::default() }));
-                if name == names[INVERTER] {
+                if inverters.contains(&name) {
                     feeder.inverters += 1;
                     feeder.rated_kw = feeder.rated_kw.into_iter().chain(member.rated_kw).reduce(|all, one| all + one);
                 }
@@ -96,8 +102,8 @@ impl Census {
             tables.push((name.into(), Vec::from_iter(found.into_iter().map(enrol))));
         }
         let (source, grid, feeders) = (program.source.clone(), grid.clone(), feeders.into_values().collect());
-        let (forms, others) = (FxHashMap::default(), Vec::new());
-        let mut census = Census { source, grid, hosting: hosting(atlas), feeders, tables, forms, others };
+        let (forms, others, watched) = (FxHashMap::default(), Vec::new(), watched_inputs(atlas));
+        let mut census = Census { source, grid, hosting: hosting(atlas), feeders, tables, watched, forms, others };
         census.make_forms(atlas, &Arc::new(heading(program, &names)));
         census
     }
@@ -110,6 +116,28 @@ impl Census {
 
     pub fn member(&self, (table, row): Place) -> &Member {
         &self.tables[table].1[row as usize]
+    }
+
+    /// The devices of an input or an output that are among these places.
+    pub fn devices(
+        &self,
+        atlas: &Atlas,
+        (program, relation): (&Program, RelationId),
+        places: impl Iterator<Item = Place>,
+    ) -> Vec<Device<'_>> {
+        let table = program.table_of(&program.relations[relation]);
+        let device = |place| {
+            let Member { id, site, gateway, .. } = self.member(place);
+            Some(Device { relation, id, site: atlas.index_of((*site)?)?, gateway: *gateway })
+        };
+        places.filter(|place| Some(&*self.tables[place.0].0) == table).filter_map(device).collect()
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.tables
+            .iter()
+            .enumerate()
+            .flat_map(|(table, (_, members))| (0..members.len() as u32).map(move |row| (table, row)))
     }
 
     fn make_forms(&mut self, atlas: &Atlas, heading: &Arc<Heading>) {
@@ -153,23 +181,20 @@ impl Census {
     }
 }
 
-/// The name of the table of an input's or an output's devices.
-pub fn table_of<'p>(program: &'p Program, relation: &Relation) -> Option<&'p str> {
-    Some(&program.relations[relation.device_table()?].name)
-}
-
-/// Not if the program means something else by the usual names. Nor does a host know of an output that was dropped.
-fn can_be_summed(Atlas { program, dropped, .. }: &Atlas) -> bool {
-    let is_usual = |(name, table)| {
-        program.relation_named(name).is_none_or(|id| table_of(program, &program.relations[id]) == Some(table))
-    };
-    dropped.is_empty() && [("voltage", "bus"), ("power", "inverter"), ("limit", "inverter")].into_iter().all(is_usual)
+/// A host sums the voltages of buses, and the powers and limits of one table. It knows of no output that was dropped.
+fn can_be_summed(atlas: &Atlas) -> bool {
+    let (program, inverters) = (&atlas.program, atlas.inverter_tables());
+    let limited = program.output(vocabulary::LIMIT).and_then(|it| program.table_of(it));
+    atlas.dropped.is_empty()
+        && inverters.len() <= 1
+        && limited.is_none_or(|table| inverters.contains(&table))
+        && program.inputs_known_as(vocabulary::VOLTAGE).all(|(_, table)| table == vocabulary::BUS)
 }
 
 fn heading(program: &Program, tables: &[&str]) -> Heading {
     let required = |input: &Relation| Required {
-        table: tables.iter().position(|&it| Some(it) == table_of(program, input)).expect("all were listed"),
-        name: input.name.clone(),
+        table: tables.iter().position(|&it| Some(it) == program.table_of(input)).expect("all were listed"),
+        name: input.known_name().to_owned(),
         columns: input.columns[1..].iter().map(|it| it.name.clone()).collect(),
         ranges: input.columns[1..].iter().map(|it| it.range).collect(),
     };
@@ -180,15 +205,18 @@ fn heading(program: &Program, tables: &[&str]) -> Heading {
         is_optional: false,
         at_most: None,
     };
-    let has_limits = program.relation_named("limit").is_some();
+    let has_limits = program.output(vocabulary::LIMIT).is_some();
     Heading {
         tables: tables.iter().map(|&it| it.into()).collect(),
         required: program.relations.iter().filter(|it| it.kind.is_input()).map(required).collect(),
         measures: vec![
-            measure(BUS, "voltage", Some("pu")),
-            Measure { is_optional: true, ..measure(BUS, "voltage", Some("lowest_pu")) },
-            Measure { is_optional: !has_limits, ..measure(INVERTER, "limit", None) },
-            Measure { at_most: has_limits.then_some(LIMIT_KW.into()), ..measure(INVERTER, "power", Some("kw")) },
+            measure(BUS, vocabulary::VOLTAGE, Some(vocabulary::PU)),
+            Measure { is_optional: true, ..measure(BUS, vocabulary::VOLTAGE, Some(vocabulary::LOWEST_PU)) },
+            Measure { is_optional: !has_limits, ..measure(INVERTER, vocabulary::LIMIT, None) },
+            Measure {
+                at_most: has_limits.then_some(LIMIT_KW.into()),
+                ..measure(INVERTER, vocabulary::POWER, Some(vocabulary::KW))
+            },
         ],
         rounding: Number::from_f64(ROUNDING_KW),
     }

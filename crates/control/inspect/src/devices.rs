@@ -1,69 +1,44 @@
 //! The readings and setpoints of many devices at once.
 
-use std::sync::LazyLock;
-
 use poletop_keeper::Snapshot;
 use poletop_language::{Program, Relation, RelationId};
+use poletop_plan::vocabulary::LOWEST_PU;
 
 use crate::api::Devices;
-use crate::census::table_of;
 use crate::readings::Device;
 use crate::selection::members;
 use crate::survey::Picture;
 use crate::tables::{dropped_table, readings_table, setpoints_table};
-use crate::world::Prepared;
 use crate::{Error, Inspector};
-
-/// The readings that the control room watches, whatever the program in force reads. A reading must have every column of its
-/// input, and few sensors tell their lowest phase, so that has a program to itself.
-const USUAL_INPUTS: [&str; 2] = [
-    "table bus(id; controller) at controller.
-    table inverter(id; bus) at bus.
-    input voltage(bus; pu: number) at bus optional.
-    input power(inverter; kw: number) at inverter optional.",
-    "table bus(id; controller) at controller.
-    input voltage(bus; lowest_pu: number) at bus optional.",
-];
-
-pub fn usual_programs() -> &'static [Program; 2] {
-    static PROGRAMS: LazyLock<[Program; 2]> = LazyLock::new(|| {
-        USUAL_INPUTS.map(|text| poletop_language::check("usual.rules", text).expect("it is well formed"))
-    });
-    &PROGRAMS
-}
 
 /// The devices that an answer is to have rows for.
 pub struct Wanted<'w> {
-    declared: Vec<Device<'w>>,
-    usual: [Option<Undeclared<'w>>; 2],
+    pub declared: Vec<Device<'w>>,
+    pub watched: Vec<Watched<'w>>,
 }
 
-/// One of the usual programs, those of its inputs that the program in force lacks, and their devices.
-type Undeclared<'w> = (&'w Program, Vec<RelationId>, Vec<Device<'w>>);
+/// An input that the program in force lacks.
+pub struct Watched<'w> {
+    program: &'w Program,
+    input: RelationId,
+    devices: Vec<Device<'w>>,
+}
 
-impl<'w> Wanted<'w> {
-    /// `devices_of` takes a program, with its place if it is a usual one, and one of its relations.
-    pub fn new(
-        program: &Program,
-        usual: [Option<&'w Program>; 2],
-        devices_of: impl Fn(Option<usize>, &Program, RelationId) -> Vec<Device<'w>>,
-    ) -> Wanted<'w> {
-        let of_usual = |place: usize| {
-            let usual = usual[place]?;
-            let is_extra =
-                |&id: &usize| usual.relations[id].kind.is_input() && !declares(program, usual, &usual.relations[id]);
-            let inputs = Vec::from_iter((0..usual.relations.len()).filter(is_extra));
-            let devices = inputs.iter().flat_map(|&id| devices_of(Some(place), usual, id)).collect();
-            Some((usual, inputs, devices))
+impl<'w> Watched<'w> {
+    pub fn each(
+        programs: &'w [Program],
+        devices_of: impl Fn(&Program, RelationId) -> Vec<Device<'w>>,
+    ) -> Vec<Watched<'w>> {
+        let watch = |program: &'w Program| {
+            let input = program.relations.iter().position(|it| it.kind.is_input()).expect("each has one");
+            Watched { program, input, devices: devices_of(program, input) }
         };
-        let declared = (0..program.relations.len()).flat_map(|id| devices_of(None, program, id)).collect();
-        Wanted { declared, usual: [0, 1].map(of_usual) }
+        programs.iter().map(watch).collect()
     }
 }
 
 impl Inspector {
-    /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not. If it
-    /// gives one a range or other devices, a second table has the usual readings, whatever their values. A last one has `lowest_pu`, if any sensor gives that.
+    /// `of` is `TABLE:ID`. With `undeclared`, the program's own readings are followed by those that are [watched](crate::watched).
     pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
         let world = match of.and_then(|of| of.split_once(':')).filter(|_| !undeclared) {
             Some((table, id)) => self.world_around(snapshot, [(table, vec![id])])?,
@@ -76,16 +51,15 @@ impl Inspector {
             let table = program.relation_named(table).filter(|&table| program.is_type(table));
             table.is_some_and(|table| in_force.model().row_of(table, id).is_some_and(|row| members[table][row]))
         };
-        let usual = if undeclared { world.usual() } else { [None; 2] };
-        let wanted = Wanted::new(program, usual.map(|it| it.map(Prepared::program)), |place, program, relation| {
-            let table = table_of(program, &program.relations[relation]).unwrap_or_default();
-            let all = place.and_then(|place| usual[place]).unwrap_or(in_force).devices(relation);
-            all.filter(|it| is_wanted(table, it.0))
-                .map(|(id, site, gateway)| Device { relation, id, site, gateway })
-                .collect()
+        let table_of = |device: &Device| program.table_of(&program.relations[device.relation]).unwrap_or_default();
+        let declared = Vec::from_iter(in_force.all_devices().filter(|it| is_wanted(table_of(it), it.id)));
+        let census = undeclared.then(|| self.census(&world));
+        let watched = census.as_deref().map_or_else(Vec::new, |census| {
+            let places = || census.places().filter(|&it| is_wanted(&census.tables[it.0].0, &census.member(it).id));
+            Watched::each(&census.watched, |program, input| census.devices(&world, (program, input), places()))
         });
-        let all = wanted.declared.iter().chain(wanted.usual.iter().flatten().flat_map(|(.., devices)| devices));
-        Ok(self.tabulate(&self.survey(&world, all.map(|device| device.site)), &wanted, is_wanted))
+        let sites = declared.iter().chain(watched.iter().flat_map(|it| &it.devices)).map(|device| device.site);
+        Ok(self.tabulate(&self.survey(&world, sites), &Wanted { declared, watched }, is_wanted))
     }
 
     /// `is_wanted` chooses among the devices of outputs that were dropped, by table and id.
@@ -96,12 +70,10 @@ impl Inspector {
         is_wanted: impl Fn(&str, &str) -> bool,
     ) -> Devices {
         let (atlas, program, devices) = (picture.world, &picture.world.program, &wanted.declared);
-        let [usual_tables, lowest_phases] = wanted.usual.each_ref().map(|extra| {
-            let Some((usual, inputs, extra)) = extra else { return Vec::new() };
-            let live = self.read(picture, usual, extra);
-            inputs.iter().map(|&id| readings_table(usual, id, picture, extra, &live)).collect()
+        let watched = wanted.watched.iter().map(|Watched { program, input, devices }| {
+            readings_table(program, *input, picture, devices, &self.read(picture, program, devices))
         });
-        let extra_tables = usual_tables.into_iter().chain(lowest_phases.into_iter().filter(|it| !it.rows.is_empty()));
+        let extra_tables = Vec::from_iter(watched.filter(|it| !it.rows.is_empty() || it.columns[1] != LOWEST_PU));
         let live = self.read(picture, program, devices);
         let those =
             |is: fn(&Relation) -> bool| (0..program.relations.len()).filter(move |&id| is(&program.relations[id]));
@@ -110,9 +82,13 @@ impl Inspector {
             .map(|id| setpoints_table(program, id, picture, devices));
         let dropped = atlas.dropped.iter().map(|it| dropped_table(picture, it, false, |id| is_wanted(&it.table, id)).0);
         let table_of = |it: &Relation| Some((it.name.clone(), program.relations[it.device_table()?].name.clone()));
-        let tables = program.relations.iter().filter(|it| it.has_setpoints()).filter_map(table_of);
+        let tables =
+            program.relations.iter().filter(|it| it.has_setpoints() || it.kind.is_input()).filter_map(table_of);
+        let known_as = |it: &Relation| Some((it.name.clone(), it.known_as.clone().filter(|_| it.kind.is_input())?));
         Devices {
             device_tables: tables.chain(atlas.dropped.iter().map(|it| (it.name.clone(), it.table.clone()))).collect(),
+            known_as: program.relations.iter().filter_map(known_as).collect(),
+            inverter_tables: atlas.inverter_tables().into_iter().map(str::to_owned).collect(),
             not_current: None,
             revision: atlas.revision.0,
             readings: readings.chain(extra_tables).collect(),
@@ -121,14 +97,4 @@ impl Inspector {
             feeders: None,
         }
     }
-}
-
-/// Whether the program has this usual input with its column, on the same devices, and gives it no range.
-fn declares(program: &Program, usual: &Program, input: &Relation) -> bool {
-    program.relation_named(&input.name).map(|id| &program.relations[id]).is_some_and(|own| {
-        own.kind.is_input()
-            && own.columns.iter().any(|it| it.name == input.columns[1].name)
-            && table_of(program, own) == table_of(usual, input)
-            && own.columns.iter().all(|it| it.range.is_none())
-    })
 }

@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use poletop_controller::inspect::{Tally, Totals};
 use poletop_keeper::Snapshot;
-use poletop_language::{Grid, Program, RelationId};
+use poletop_language::{Grid, Program};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
 
 use crate::api::{Devices, Feeder, FeederSums, Itemized};
-use crate::census::{BUS, Census, KW, LIMIT_KW, LOWEST_PU, PU, Place, cell, rows_of, table_of};
-use crate::devices::{Wanted, usual_programs};
+use crate::census::{BUS, Census, KW, LIMIT_KW, LOWEST_PU, PU, Place, cell, rows_of};
+use crate::devices::{Wanted, Watched};
 use crate::post::Subtotal;
-use crate::readings::Device;
 use crate::survey::REST_FOR_EACH_GATEWAY;
 use crate::world::Atlas;
 use crate::{Error, Inspector, lock};
@@ -30,19 +29,11 @@ impl Inspector {
         rest.par_sort_unstable();
 
         let site_of = |place| atlas.index_of(census.member(place).site?);
-        let devices_of = |program: &Program, relation: RelationId| {
-            let table = table_of(program, &program.relations[relation]);
-            let places = rest.iter().filter(|place| Some(&*census.tables[place.0].0) == table);
-            Vec::from_iter(places.filter_map(|&place| {
-                let member = census.member(place);
-                Some(Device { relation, id: &member.id, site: site_of(place)?, gateway: member.gateway })
-            }))
+        let devices_of = |program: &Program, id| census.devices(&atlas, (program, id), rest.iter().copied());
+        let wanted = Wanted {
+            declared: (0..atlas.program.relations.len()).flat_map(|id| devices_of(&atlas.program, id)).collect(),
+            watched: Watched::each(if undeclared { &census.watched } else { &[] }, devices_of),
         };
-        let usual = usual_programs().each_ref().map(|usual| {
-            let mut tables = usual.relations.iter().filter_map(|it| table_of(usual, it));
-            (undeclared && tables.all(|table| atlas.deployed.sheets.contains_key(table))).then_some(usual)
-        });
-        let wanted = Wanted::new(&atlas.program, usual, |_, program, relation| devices_of(program, relation));
 
         // A host may have been well, and still not be in any sum that can be used.
         let has_work = |&&place: &&Place| atlas.site_with(census.member(place).gateway).is_some();
@@ -65,7 +56,7 @@ impl Inspector {
         Ok(Devices { feeders: Some(describe(&census, &tallies, &rest)), ..devices })
     }
 
-    fn census(&self, atlas: &Atlas) -> Arc<Census> {
+    pub(crate) fn census(&self, atlas: &Atlas) -> Arc<Census> {
         let mut known = lock(&self.census);
         let census = known.take().filter(|it| it.holds_for(atlas)).unwrap_or_else(|| Arc::new(Census::take(atlas)));
         known.insert(census).clone()
@@ -111,20 +102,20 @@ fn describe(census: &Census, tallies: &[Option<Tally>], rest: &[Place]) -> Vec<F
 }
 
 /// The feeder of the inverter or the bus with this id, in any letter case.
-pub fn feeder_with<'g>(grid: &'g Grid, device: &str) -> Option<&'g str> {
+pub fn feeder_with<'g>(grid: &'g Grid, inverter_tables: &[&str], device: &str) -> Option<&'g str> {
     let find = |table| {
         let is_it = |&(sheet, row): &(_, _)| cell(sheet, row, "id").is_some_and(|id| id.eq_ignore_ascii_case(device));
         grid.find(table, "id", device).or_else(|| rows_of(grid, table).find(is_it))
     };
-    let (sheet, row) = match find("inverter") {
-        Some((sheet, row)) => grid.find("bus", "id", cell(sheet, row, "bus")?)?,
-        None => find("bus")?,
-    };
-    cell(sheet, row, "feeder")
+    let (sheet, row) = inverter_tables.iter().copied().chain(["bus"]).find_map(find)?;
+    cell(sheet, row, "feeder").or_else(|| {
+        let (buses, bus) = grid.find("bus", "id", cell(sheet, row, "bus")?)?;
+        cell(buses, bus, "feeder")
+    })
 }
 
-/// The feeder's own row, with its buses, lines and inverters.
-pub fn model_of(grid: &Grid, feeder: Option<&str>) -> Grid {
+/// The feeder's own row, with its buses and lines, and the devices of these tables that name it or one of its buses.
+pub fn model_of(grid: &Grid, device_tables: &[&str], feeder: Option<&str>) -> Grid {
     let rows = |table: &str, column, ids: &[&str]| {
         let sheet = grid.sheets.get(table)?;
         let rows = sheet.rows_among(sheet.column(column)?, ids.iter().copied());
@@ -133,7 +124,10 @@ pub fn model_of(grid: &Grid, feeder: Option<&str>) -> Grid {
     let own = [rows("feeder", "id", feeder.as_slice()), rows("bus", "feeder", feeder.as_slice())];
     let mut model = Grid { sheets: own.into_iter().flatten().collect() };
     let buses = Vec::from_iter(rows_of(&model, "bus").filter_map(|(sheet, row)| cell(sheet, row, "id")));
-    let on_buses = [rows("line", "to_bus", &buses), rows("inverter", "bus", &buses)];
-    model.sheets.extend(on_buses.into_iter().flatten());
+    let tables = device_tables.iter().filter(|table| !["feeder", "bus"].contains(table));
+    let devices =
+        tables.filter_map(|table| rows(table, "feeder", feeder.as_slice()).or_else(|| rows(table, "bus", &buses)));
+    let rest = Vec::from_iter(devices.chain(rows("line", "to_bus", &buses)));
+    model.sheets.extend(rest);
     model
 }

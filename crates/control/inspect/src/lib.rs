@@ -32,6 +32,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 mod troubles;
+mod watched;
 mod why;
 mod world;
 

@@ -143,7 +143,8 @@ fn state(
 fn reading(program: &Program, report: &Report, input: RelationId, device: &Arc<str>) -> Option<Reading> {
     let relations = &program.relations;
     let (input, table) = (&relations[input], &relations[relations[input].device_table()?].name);
-    let reading = report.reading(&input.name, (table, device), input.columns[1..].iter().map(|it| it.name.as_str()));
+    let reading =
+        report.reading(input.known_name(), (table, device), input.columns[1..].iter().map(|it| it.name.as_str()));
     reading.filter(|reading| input.admits(&reading.values))
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use itertools::Itertools;
 use poletop_keeper::Snapshot;
 use poletop_language::{Kind, Role};
+use poletop_plan::vocabulary::VOLTAGE;
 
 use crate::api::{Freshness, GridModel, ModelQuery, Relations, Rows};
 use crate::doubts::{devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
@@ -23,10 +24,13 @@ impl Inspector {
     pub fn model(&self, snapshot: &Snapshot, query: &ModelQuery) -> Result<GridModel, Error> {
         let world = self.atlas(snapshot)?;
         let (whole, only) = (world.whole_grid()?, query.only.as_deref());
+        let (program, inverters) = (&world.program, world.inverter_tables());
+        let sensors = program.inputs_known_as(VOLTAGE).map(|(_, table)| table);
+        let shown = Vec::from_iter(inverters.iter().copied().chain(sensors));
         let mut grid = match (&query.feeder, &query.feeder_of) {
             (None, None) => whole.clone(),
-            (Some(feeder), None) => model_of(whole, Some(feeder)),
-            (None, Some(device)) => model_of(whole, feeder_with(whole, device)),
+            (Some(feeder), None) => model_of(whole, &shown, Some(feeder)),
+            (None, Some(device)) => model_of(whole, &shown, feeder_with(whole, &inverters, device)),
             (Some(_), Some(_)) => return Err(Error::Refused("give `feeder` or `feeder_of`, but not both".to_owned())),
         };
         let is_a_fact = |name: &str| world.program.relations.iter().any(|it| it.name == name && it.kind == Kind::Fact);
@@ -38,7 +42,11 @@ impl Inspector {
         };
         let wanted: Vec<_> = only.map_or_else(|| names().collect(), |only| only.split(',').collect());
         let tables = wanted.into_iter().unique().map(table).collect::<Result<_, _>>()?;
-        Ok(GridModel { revision: world.revision.0, tables })
+        Ok(GridModel {
+            revision: world.revision.0,
+            tables,
+            inverter_tables: inverters.into_iter().map(str::to_owned).collect(),
+        })
     }
 
     /// Each line of `key` is a key, in CSV. Only the sites that the wanted rows could depend on are asked.

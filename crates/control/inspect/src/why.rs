@@ -11,7 +11,6 @@ use poletop_protocol::report::{Obeyed, Report};
 use poletop_reference::Explanation;
 
 use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Source, Trouble, Variable, Why};
-use crate::census::table_of;
 use crate::cut::{Cut, Opened, named};
 use crate::setpoints::Standing;
 use crate::sites::silent_neighbours;
@@ -39,7 +38,7 @@ impl Inspector {
     pub fn why(&self, snapshot: &Snapshot, device: &str) -> Result<Why, Error> {
         let atlas = self.atlas(snapshot)?;
         let outputs = atlas.program.relations.iter().filter(|it| it.kind.is_output());
-        let tables = outputs.filter_map(|output| table_of(&atlas.program, output));
+        let tables = outputs.filter_map(|output| atlas.program.table_of(output));
         let world = self.world_around(snapshot, tables.map(|table| (table, vec![device])))?;
         let outputs = world.outputs(world.device_sites()).filter(|(_, _, output)| *output.port.1 == *device);
         let mut subjects: Vec<_> = outputs

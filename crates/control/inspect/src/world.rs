@@ -11,7 +11,6 @@ use poletop_reference::Reference;
 use rayon::prelude::*;
 
 pub use crate::atlas::{Atlas, Gateway, Output, Port, Site, SiteIndex};
-use crate::devices::usual_programs;
 use crate::scope::Scope;
 use crate::{Error, outgrown};
 
@@ -21,7 +20,6 @@ pub struct World {
     pub grid: Grid,
     pub in_force: Prepared,
     shadow: OnceLock<Result<Prepared, Error>>,
-    usual: OnceLock<[Option<Prepared>; 2]>,
     scopes: OnceLock<BTreeMap<PlanName, Scope>>,
 }
 
@@ -138,7 +136,7 @@ impl World {
     }
 
     fn with(in_force: Prepared, atlas: Arc<Atlas>, grid: Grid) -> World {
-        World { atlas, in_force, grid, shadow: OnceLock::new(), usual: OnceLock::new(), scopes: OnceLock::new() }
+        World { atlas, in_force, grid, shadow: OnceLock::new(), scopes: OnceLock::new() }
     }
 
     /// The sites of its devices.
@@ -179,11 +177,5 @@ impl World {
             Ok(Prepared::on(program, &grid)?)
         };
         self.shadow.get_or_init(prepare).as_ref().map_err(Error::clone)
-    }
-
-    /// The programs of just the usual inputs, and of the lowest phases. Each is `None` on a grid that lacks its tables.
-    pub fn usual(&self) -> [Option<&Prepared>; 2] {
-        let prepare = || usual_programs().clone().map(|program| Prepared::on(program, &self.grid).ok());
-        self.usual.get_or_init(prepare).each_ref().map(Option::as_ref)
     }
 }

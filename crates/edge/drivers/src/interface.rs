@@ -66,7 +66,11 @@ pub struct Sample {
 impl Sample {
     /// That column, if this is the device's `power`.
     pub(crate) fn power(&self, column: &str) -> Option<Number> {
-        let place = self.columns.iter().position(|name| **name == *column).filter(|_| &*self.input == "power")?;
+        let place = self
+            .columns
+            .iter()
+            .position(|name| **name == *column)
+            .filter(|_| &*self.input == poletop_plan::vocabulary::POWER)?;
         Some(self.values[place])
     }
 }

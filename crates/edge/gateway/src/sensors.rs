@@ -107,7 +107,7 @@ impl Sensors {
     pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>, now: Instant) {
         let listening_since = if self.sensors.len() < MOST_SENSORS { self.started } else { now };
         let until = listening_since + SLOW_READING_LIFE;
-        let keys = inputs.map(|input| (input.device.clone(), input.name.clone()));
+        let keys = inputs.map(|input| (input.device.clone(), input.known_name().clone()));
         self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
         self.settled = self.settled.max(until);
         self.assigned = self.first_due.keys().map(|key| (key.clone(), None)).collect();
@@ -132,8 +132,8 @@ impl Sensors {
     }
 
     pub fn lacks(&self, input: &Input, now: Instant) -> bool {
-        let sensor = self.ids.get(&(input.device.clone(), input.name.clone()));
-        sensor.map_or(!is_clock(&input.name), |id| self.sensors[id.0].fresh(now).is_none())
+        let sensor = self.ids.get(&(input.device.clone(), input.known_name().clone()));
+        sensor.map_or(!is_clock(input.known_name()), |id| self.sensors[id.0].fresh(now).is_none())
     }
 
     /// If the input has no reading, and cannot yet be said to be missing: from when it can.
@@ -141,16 +141,16 @@ impl Sensors {
         if self.are_settled(now) {
             return None;
         }
-        let key = (input.device.clone(), input.name.clone());
+        let key = (input.device.clone(), input.known_name().clone());
         match self.ids.get(&key).map(|id| &self.sensors[id.0]).filter(|it| it.sampled > Instant::LONG_AGO) {
             Some(sensor) => sensor.is_awaited(now).then_some(sensor.awaited_until),
-            None => self.first_due.get(&key).copied().filter(|&until| now < until && !is_clock(&input.name)),
+            None => self.first_due.get(&key).copied().filter(|&until| now < until && !is_clock(input.known_name())),
         }
     }
 
     pub fn note_ranges(&mut self, input: &Input, ranges: &Ranges) {
         let (key, declared) =
-            ((input.device.clone(), input.name.clone()), Some((input.columns.clone(), ranges.clone())));
+            ((input.device.clone(), input.known_name().clone()), Some((input.columns.clone(), ranges.clone())));
         if let Some(id) = self.ids.get(&key) {
             self.sensors[id.0].tally.declared.clone_from(&declared);
         }
@@ -199,7 +199,7 @@ impl Sensors {
     }
 
     pub fn find(&self, input: &Input) -> Option<SensorId> {
-        self.ids.get(&(input.device.clone(), input.name.clone())).copied()
+        self.ids.get(&(input.device.clone(), input.known_name().clone())).copied()
     }
 
     pub fn withdraw(&mut self, id: SensorId) {
@@ -311,7 +311,7 @@ impl Sensors {
 
     /// For an input such as `clock(inverter; day, hour)`.
     pub fn read_clock(&self, input: &Input, now: Instant) -> Option<Values> {
-        let [day, hour] = self.day_and_hour(now).filter(|_| is_clock(&input.name))?;
+        let [day, hour] = self.day_and_hour(now).filter(|_| is_clock(input.known_name()))?;
         let value = |column: &Arc<str>| match &**column {
             "day" => Some(day),
             "hour" => Some(hour),
@@ -327,7 +327,7 @@ impl Sensors {
 
     /// What [`read_clock`](Sensors::read_clock) has given over the last few seconds, newest first.
     pub fn read_recent_clock(&self, input: &Input, now: Instant) -> Vec<Stay> {
-        if is_clock(&input.name) { self.recent_clock.read(&input.columns, now) } else { Vec::new() }
+        if is_clock(input.known_name()) { self.recent_clock.read(&input.columns, now) } else { Vec::new() }
     }
 
     /// In steps of a second.

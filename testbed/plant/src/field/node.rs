@@ -268,6 +268,7 @@ impl FieldGateway {
                     is_timed: false,
                     is_held: false,
                     is_scheduled,
+                    known_as: None,
                 })
                 .map(|values| values[0])
         };

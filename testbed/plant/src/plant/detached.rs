@@ -9,6 +9,7 @@ use poletop_language::Number;
 use poletop_plan::{DeviceName, NodeId, Revision};
 
 use super::Plant;
+use crate::apparatus::Kind;
 use crate::devices::Body;
 use crate::feeder::Truth;
 
@@ -38,8 +39,8 @@ impl Detached {
 impl Plant {
     pub(crate) fn detach_physics<'a>(&mut self, controllers: impl Iterator<Item = &'a str>) -> Result<()> {
         ensure!(self.feeders.len() == 1, "the OpenDSS plant has one feeder, as `poletop import opendss` makes it");
-        if let Some(device) = self.devices.iter().find(|device| matches!(device.body, Body::Apparatus(..))) {
-            anyhow::bail!("the OpenDSS plant has only buses and inverters, and the grid has {}", device.name);
+        if let Some(it) = self.feeders[0].apparatus.iter().find(|it| !matches!(it.kind, Kind::Meter)) {
+            anyhow::bail!("the OpenDSS plant has only buses and inverters, and the grid has {}/{}", it.table, it.name);
         }
         self.feeders[0].detach();
         let controllers = controllers.map(|name| (NodeId::of(name), name.into())).collect();

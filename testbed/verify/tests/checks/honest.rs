@@ -158,6 +158,7 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
         is_timed: false,
         is_held: false,
         is_scheduled: false,
+        known_as: None,
     }
 }
 

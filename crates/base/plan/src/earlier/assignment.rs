@@ -37,6 +37,7 @@ fn duty(old: old::Duty) -> Option<Duty> {
 
 fn input(old: old::Input) -> Input {
     Input {
+        known_as: None,
         name: old.name().into(),
         is_scheduled: old.is_scheduled(),
         device: device(old.device),

@@ -76,7 +76,7 @@ impl Report {
 /// What is not known is an empty cell.
 fn cells(row: &ReportRow) -> Vec<String> {
     let known = |sum: f64| if row.recorded_percent > 0.0 || sum > 0.0 { format!("{sum:.3}") } else { String::new() };
-    let assessed_kwh = row.energy_kwh - row.unassessed_kwh;
+    let assessed_kwh = (row.energy_kwh - row.unassessed_kwh + row.drawn_kwh).max(0.0);
     let share = row.lost_kwh.map(|lost| if lost > 0.0 { 100.0 * lost / (lost + assessed_kwh) } else { 0.0 });
     vec![
         row.feeder.clone(),
@@ -115,9 +115,12 @@ mod tests {
             energy_kwh: 9.0,
             lost_kwh: Some(3.0),
             unassessed_kwh: 8.0,
+            drawn_kwh: 0.0,
             failsafe_h: 0.0,
             recorded_percent: 100.0,
         };
         assert_eq!(cells(&row)[2..], ["9.000", "3.000", "75.0", "0.000", "100.0", "8.000"]);
+        let charged = |drawn_kwh| cells(&ReportRow { energy_kwh: 5.0, drawn_kwh, ..row.clone() })[4].clone();
+        assert_eq!([4.0, 0.0].map(charged), ["75.0", "100.0"], "earlier releases did not record what was drawn");
     }
 }

@@ -25,8 +25,9 @@ fn measured(row: &DeviceRow) -> Vec<String> {
         let lost =
             row.lost_kwh.map_or("does not say what it could have".to_owned(), |it| format!("lost {:.1} Wh", 1e3 * it));
         lines.push(format!(
-            "    It produced {:.1} Wh and {lost}, in the {:.0} s that it was metered.",
-            1e3 * energy,
+            "    It {} {:.1} Wh and {lost}, in the {:.0} s that it was metered.",
+            if energy < 0.0 { "drew" } else { "produced" },
+            1e3 * energy.abs(),
             row.metered_s
         ));
     }

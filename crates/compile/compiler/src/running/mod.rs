@@ -180,6 +180,7 @@ fn add_view(
     let (key_len, live, span) =
         (columns.len(), running.is_some() && has_cells(&program.relations[rule.head]), rule.span);
     program.relations.push(Relation {
+        known_as: None,
         name,
         kind: Kind::View,
         role: Role::Plain,

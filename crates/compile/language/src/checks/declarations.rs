@@ -85,7 +85,7 @@ impl<'a> Checker<'a> {
         let (mut kind, mut role) = (declaration.kind, declaration.role);
         for &(clause, span) in &declaration.clauses {
             let problem = match (clause, &mut kind) {
-                (Clause::At(_) | Clause::Everywhere, _) => continue,
+                (Clause::At(_) | Clause::As(_) | Clause::Everywhere, _) => continue,
                 (Clause::Optional, Kind::Input { optional: optional @ false }) => {
                     *optional = true;
                     continue;
@@ -262,6 +262,7 @@ fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relatio
         .collect();
     Relation {
         name: name.to_owned(),
+        known_as: None,
         kind,
         role: Role::Plain,
         columns,

@@ -11,6 +11,7 @@ use crate::files::File;
 use crate::syntax::tree::{self, Tree};
 use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Type, syntax};
 
+mod aliases;
 mod declarations;
 mod disagreement;
 mod expressions;
@@ -69,6 +70,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     };
     checker.check_uses();
     checker.declare();
+    checker.declare_aliases();
     checker.check_homes();
     checker.declare_commands();
     checker.check_heads();
@@ -85,6 +87,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
         checker.add_unfolded_bounds();
         checker.outline_static_sweeps();
     }
+    checker.rename_outputs();
     let Checker { mut program, errors, .. } = checker;
     program.warnings = program.warnings.in_source_order();
     errors.in_source_order().or_accept(program)

@@ -84,6 +84,8 @@ fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
     let take = keyword("min").to(Take::Min).or(keyword("max").to(Take::Max));
     let clause = choice((
         keyword("at").ignore_then(column_name()).map(Clause::At),
+        // Few declarations have it, so it is left out of what an error says was expected.
+        select! { Token::Word("as") => () }.ignore_then(word("the name that the equipment has for it")).map(Clause::As),
         keyword("everywhere").to(Clause::Everywhere),
         keyword("optional").to(Clause::Optional),
         keyword("hold").to(Clause::Hold),

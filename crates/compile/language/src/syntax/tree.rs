@@ -60,6 +60,7 @@ pub struct Signed<'a> {
 #[derive(Clone, Copy, Debug)]
 pub enum Clause<'a> {
     At(Name<'a>),
+    As(Name<'a>),
     Everywhere,
     Optional,
     Take(Take),

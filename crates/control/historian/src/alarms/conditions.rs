@@ -9,13 +9,14 @@ use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
+use poletop_plan::vocabulary::{BUS, VOLTAGE};
 use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK};
 use rayon::prelude::*;
 
 use super::{Phases, Unread};
 use crate::api::{Alarm, Condition, Priority};
 use crate::deployed::{Deployed, FLOOR_PU};
-use crate::feeders::{Figures, beside_the_programs};
+use crate::feeders::{Figures, name_of_watched};
 
 /// The system's own conditions must last this long, so that a failover or a lost packet raises nothing.
 const BRIEFLY_MS: i64 = 2_000;
@@ -292,8 +293,9 @@ impl Findings {
                 .of(input)
                 .map(move |(id, since_ms)| (deployed.place(table, id).feeder.as_deref().unwrap_or_default(), since_ms))
         };
-        let inputs = [("voltage", deployed.table_of("voltage")), (beside_the_programs("voltage"), "bus")];
-        for (feeder, since_ms) in inputs.into_iter().flat_map(of_input).chain(phases.lost()) {
+        let declared = deployed.program.inputs_known_as(VOLTAGE).map(|(input, table)| (input.name.as_str(), table));
+        let inputs = declared.chain([(name_of_watched(deployed, VOLTAGE), BUS)]);
+        for (feeder, since_ms) in inputs.flat_map(of_input).chain(phases.lost()) {
             self.cannot_see_since(since_ms, &["voltage", feeder]);
         }
     }

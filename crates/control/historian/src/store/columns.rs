@@ -223,7 +223,9 @@ pub fn read<R: Row>(bytes: Vec<u8>) -> Result<(Vec<R>, String)> {
 
 /// Writes a file under another name, syncs it, and then gives it this one.
 pub fn replace(path: &Path, fill: impl FnOnce(&File) -> Result<()>) -> Result<()> {
-    let (folder, draft) = (path.parent().context("a file has a folder")?, path.with_extension("draft"));
+    let (folder, stem) = path.parent().zip(path.file_stem()).context("a file has a folder and a name")?;
+    // pandas and Spark read every file of a folder whose name does not begin with a dot.
+    let draft = folder.join(format!(".{}.draft", stem.display()));
     let write = || -> Result<()> {
         fs::create_dir_all(folder)?;
         let file = File::create(&draft)?;

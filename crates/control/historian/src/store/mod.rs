@@ -34,8 +34,6 @@ use serde::de::DeserializeOwned;
 
 use crate::lock;
 
-/// The table of the grid model whose rows are the customers.
-pub const CUSTOMERS: &str = "inverter";
 const PAGES: &str = "pages";
 /// What the file `timezone` last held. That one may be written by hand, so it has no checksum.
 const LAST_ZONE: &str = "timezone.json";
@@ -245,7 +243,7 @@ impl Store {
             let read = if covered.contains(&label) { None } else { self.read_file(&self.path::<DeviceRow>(name)?)? };
             let Some((rows, _)): Option<(Vec<DeviceRow>, _)> = read else { continue };
             covered.insert(label);
-            for row in rows.into_iter().filter(|row| row.kind == CUSTOMERS) {
+            for row in rows.into_iter().filter(DeviceRow::is_a_customers) {
                 let DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, unassessed_kwh, failsafe_s, .. } = row;
                 totals.add(TotalRow {
                     device,
@@ -254,6 +252,7 @@ impl Store {
                     energy_kwh: energy_kwh.unwrap_or(0.0),
                     lost_kwh,
                     unassessed_kwh,
+                    drawn_kwh: row.drawn_kwh,
                     failsafe_s,
                 });
             }

@@ -13,15 +13,19 @@ row! {
         seconds: f64,
         /// The table of the grid model that has the device, such as `inverter`.
         kind: String,
+        /// What kind of device it is, if that is known. Older files lack it.
+        known_as: Option<String>,
         device: String,
         feeder: Option<String>,
         /// For how long its power was known. The energies cover that time and no more.
         metered_s: f64,
         energy_kwh: Option<f64>,
-        /// What it could have produced, less what it did.
+        /// What it could have produced, less what it did, as far as a setpoint can be the cause.
         lost_kwh: Option<f64>,
         /// What it produced while its loss was not known. Older files lack it.
         unassessed_kwh: Option<f64>,
+        /// What it took from the grid while its loss was known, by which `energy_kwh` is less. Older files lack it.
+        drawn_kwh: Option<f64>,
         lowest_pu: Option<f64>,
         highest_pu: Option<f64>,
         /// At its fail-safe for any reason. With several outputs, the longest.
@@ -104,6 +108,7 @@ row! {
         energy_kwh: f64,
         lost_kwh: Option<f64>,
         unassessed_kwh: Option<f64>,
+        drawn_kwh: Option<f64>,
         failsafe_s: f64,
     }
 }
@@ -120,6 +125,10 @@ pub fn plus(one: Option<f64>, other: Option<f64>) -> Option<f64> {
 impl DeviceRow {
     /// A gateway closes a period at its first turn after the minute, which is never much later than this.
     const LATE_MS: i64 = 500;
+
+    pub fn is_a_customers(&self) -> bool {
+        self.known_as.as_ref().unwrap_or(&self.kind) == poletop_plan::vocabulary::INVERTER
+    }
 
     pub fn start(&self) -> Time {
         self.began.unwrap_or(self.time)
@@ -151,6 +160,7 @@ impl TotalRow {
         self.lost_kwh = plus(self.lost_kwh, other.lost_kwh);
         let unassessed = other.unassessed_kwh.or(other.lost_kwh.is_none().then_some(other.energy_kwh));
         self.unassessed_kwh = plus(self.unassessed_kwh, unassessed);
+        self.drawn_kwh = plus(self.drawn_kwh, other.drawn_kwh);
         self.failsafe_s += other.failsafe_s;
     }
 }

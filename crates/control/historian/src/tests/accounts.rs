@@ -414,3 +414,19 @@ fn what_is_shown_for_a_time_does_not_change_when_the_next_period_is_collected() 
         assert_eq!((after[1], after[3]), (Some(1), Some(if late_ms < 500 { 2 } else { 1 })), "{late_ms} ms late");
     }
 }
+
+#[test]
+fn what_goes_into_a_battery_is_not_lost() {
+    let lost_wh = |kw: f64, available_kw: f64, limit_kw: f64| {
+        let flat = |value| [Number::from_f64(value); 3];
+        let [kw, available_kw, limit_kw] =
+            [kw, available_kw, limit_kw].map(flat).map(|[least, mean, most]| Spread { least, mean, most });
+        let row = total(|_, period| {
+            (period.inputs[1].spreads, period.outputs[0].values) = (vec![kw, available_kw], limit_kw)
+        });
+        [row.lost_kwh.unwrap(), row.drawn_kwh].map(|kwh| (1e3 * kwh).round())
+    };
+    assert_eq!(lost_wh(-3.0, 0.0, 6.0), [0.0, 50.0], "it charges from the grid");
+    assert_eq!(lost_wh(2.0, 5.0, 6.0), [0.0, 0.0], "it charges from the sun, and nothing holds it back");
+    assert_eq!(lost_wh(-0.06, 3.0, 0.0), [50.0, 1.0], "it is stopped, and draws a little for itself");
+}

@@ -5,15 +5,7 @@ use serde_json::json;
 use super::*;
 
 fn devices(readings: Vec<Table>, setpoints: Vec<Table>) -> Devices {
-    Devices {
-        device_tables: <_>::default(),
-        feeders: None,
-        not_current: None,
-        revision: 1,
-        readings,
-        setpoints,
-        freshness: <_>::default(),
-    }
+    Devices { revision: 1, readings, setpoints, ..Devices::default() }
 }
 
 fn findings_of(deployed: &Deployed, devices: &Devices) -> Findings {

@@ -117,7 +117,7 @@ fn a_crash_before_a_late_batch_is_stored_takes_no_cursor_back_to_an_earlier_boot
     let (store, at) = (store(&folder), |draft: &str| folder.path().join(draft));
     save_until(&at("nothing"), &store, ("bus/f1b1", 9, 1), 0);
     save_until(&at("nothing"), &store, ("bus/f1b1", 10, 1), 1);
-    save_until(&at(&format!("pages/{}-1.draft", NOON / 1_000)), &store, ("bus/f1b2", 5, 1), 0);
+    save_until(&at(&format!("pages/.{}-1.draft", NOON / 1_000)), &store, ("bus/f1b2", 5, 1), 0);
     assert_eq!(crate::collect::recall_cursors(&store), Cursors::from([("bus/f1b1".to_owned(), [10, 1])]));
 }
 
@@ -125,8 +125,8 @@ fn a_crash_before_a_late_batch_is_stored_takes_no_cursor_back_to_an_earlier_boot
 fn a_second_crash_does_not_forget_the_batch_that_the_first_left_without_its_cursors() {
     let folder = TempDir::new().unwrap();
     let (store, at) = (store(&folder), |draft: &str| folder.path().join(draft));
-    save_until(&at("cursors.draft"), &store, ("bus/f1b1", 9, 1), 0);
-    save_until(&at(&format!("pages/{}-0.draft", (NOON + MINUTE) / 1_000)), &store, ("bus/f1b1", 9, 2), 1);
+    save_until(&at(".cursors.draft"), &store, ("bus/f1b1", 9, 1), 0);
+    save_until(&at(&format!("pages/.{}-0.draft", (NOON + MINUTE) / 1_000)), &store, ("bus/f1b1", 9, 2), 1);
     assert_eq!(crate::collect::recall_cursors(&store), Cursors::from([("bus/f1b1".to_owned(), [9, 1])]));
 }
 

@@ -16,15 +16,7 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool, bool)> {
     let mut book = Book::open(&folder.path().join("log")).unwrap();
     for (voltages, now_ms) in looks.iter().flat_map(|look| [look; 3]).zip((0..).step_by(1_000)) {
         let readings = vec![table("voltage", "bus,pu", voltages)];
-        let devices = Devices {
-            device_tables: <_>::default(),
-            feeders: None,
-            not_current: None,
-            revision: 1,
-            readings,
-            setpoints: Vec::new(),
-            freshness: <_>::default(),
-        };
+        let devices = Devices { revision: 1, readings, setpoints: Vec::new(), ..Devices::default() };
         let sagging: Vec<_> = voltages.iter().copied().filter(|row| row.contains("0.8")).collect();
         let rows = Rows { table: table("sagging", "bus,pu", &sagging), ..Rows::default() };
         unread = unread.then(now_ms, feeders::readings(&deployed, &devices));
@@ -156,15 +148,7 @@ fn a_damaged_file_is_a_gap_and_never_another_figure() {
 #[test]
 fn an_inverter_whose_limit_cannot_be_written_is_not_known_to_obey_it() {
     let setpoints = vec![table("limit", "inverter,kw,source", &["f1i0,,unwritten"])];
-    let devices = Devices {
-        device_tables: <_>::default(),
-        feeders: None,
-        not_current: None,
-        revision: 1,
-        readings: Vec::new(),
-        setpoints,
-        freshness: <_>::default(),
-    };
+    let devices = Devices { revision: 1, readings: Vec::new(), setpoints, ..Devices::default() };
     assert_eq!(feeders::figures(&village(), &devices)["f1"].unmetered, ["f1i0"]);
 }
 
@@ -220,15 +204,7 @@ fn a_gateway_that_answers_and_is_never_collected_is_found() {
 #[test]
 fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
     let readings = vec![table("voltage", "bus,pu", &["f1b1,1"]), table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.7"])];
-    let devices = Devices {
-        device_tables: <_>::default(),
-        feeders: None,
-        not_current: None,
-        revision: 1,
-        readings,
-        setpoints: Vec::new(),
-        freshness: <_>::default(),
-    };
+    let devices = Devices { revision: 1, readings, setpoints: Vec::new(), ..Devices::default() };
     assert_eq!(feeders::figures(&village(), &devices)["f1"].lowest_pu, Some((0.7, "f1b2".to_owned())));
 }
 
@@ -236,15 +212,7 @@ fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
 fn one_low_phase_is_the_feeders_lowest() {
     let readings =
         vec![table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.99"]), table("voltage", "bus,lowest_pu", &["f1b1,0.88"])];
-    let devices = Devices {
-        device_tables: <_>::default(),
-        feeders: None,
-        not_current: None,
-        revision: 1,
-        readings,
-        setpoints: Vec::new(),
-        freshness: <_>::default(),
-    };
+    let devices = Devices { revision: 1, readings, setpoints: Vec::new(), ..Devices::default() };
     let figures = &feeders::figures(&village(), &devices)["f1"];
     assert_eq!(
         [&figures.lowest_pu, &figures.highest_pu],

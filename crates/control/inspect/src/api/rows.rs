@@ -105,7 +105,8 @@ pub struct Freshness {
 pub struct DevicesQuery {
     /// `TABLE:ID`, as in `feeder:f1`: only devices that are this row, or name it through any chain of columns.
     pub of: Option<String>,
-    /// Also give `voltage(bus; pu)` and `power(inverter; kw)` if the program does not declare them.
+    /// Also give the voltages of buses and the powers of inverters, if the program does not declare them. The first column of each
+    /// such table is named for the table of its devices.
     #[serde(default)]
     pub undeclared: bool,
     /// Give sums by feeder, in place of rows, for the devices at which all is well. It cannot be combined with `of`.
@@ -113,7 +114,7 @@ pub struct DevicesQuery {
     pub summed: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Devices {
     /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -125,9 +126,15 @@ pub struct Devices {
     /// fail-safes `failsafe`, `lapsed`, `presumed` and `dropped`). A value that is not known is an empty
     /// text. Outputs that were dropped come last.
     pub setpoints: Vec<Table>,
-    /// By output, the table of its devices. An id is unique only within its table.
+    /// By input and output of the program, the table of its devices. An id is unique only within its table.
     #[serde(default)]
     pub device_tables: BTreeMap<String, String>,
+    /// By input, the name that it has after `as`.
+    #[serde(default)]
+    pub known_as: BTreeMap<String, String>,
+    /// The tables whose devices count as inverters.
+    #[serde(default)]
+    pub inverter_tables: Vec<String>,
     pub freshness: Freshness,
     /// With `summed`. The tables then have rows only for the devices that these list as itemized.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -154,6 +161,9 @@ pub struct ModelQuery {
 pub struct GridModel {
     pub revision: u64,
     pub tables: Vec<Table>,
+    /// As in `Devices`.
+    #[serde(default)]
+    pub inverter_tables: Vec<String>,
 }
 
 /// [`Rows::doubtful`], made ready for looking up many rows: by the columns that are known, the cells in those.

@@ -105,8 +105,11 @@ impl Survey {
 }
 
 fn is_read(input: &Input, report: &Report, ranges: &InputRanges) -> bool {
-    let reading =
-        report.reading(&input.name, (&input.device.table, &input.device.id), input.columns.iter().map(|it| &**it));
+    let reading = report.reading(
+        input.known_name(),
+        (&input.device.table, &input.device.id),
+        input.columns.iter().map(|it| &**it),
+    );
     reading.is_some_and(|it| ranges.iter().all(|(name, ranges)| *name != input.name || is_within(&it, ranges)))
 }
 

@@ -25,6 +25,7 @@ use controls::Controls;
 use measurements::{Frame, KnownPhases};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+use poletop_plan::vocabulary::{LIMIT, POWER, REACTIVE, VOLTAGE};
 use quirks::Quirks;
 use ratings::{Ratings, read_available_kw};
 use reader::Reader;
@@ -36,8 +37,6 @@ use crate::modbus::{Equipment, Poll, READ_BACK_PERIOD, ROUNDING, Turn, if_given}
 use crate::witness::Sight;
 use crate::{Sample, Write, now};
 
-const LIMIT: &str = "limit";
-const REACTIVE: &str = "reactive";
 pub const OUTPUTS: [&str; 2] = [LIMIT, REACTIVE];
 const NO_TIME: &str = "it answers too slowly for `available_kw` to be read as well";
 /// How often the maximum power is read while it is known. It is a setting, which may be changed on the spot.
@@ -183,7 +182,7 @@ impl Inverter {
             };
             let available_kw = available_kw.flatten().filter(is_possible);
             let columns = [("kw", Some(kw)), ("limit_kw", limit_kw), ("available_kw", available_kw)];
-            poll.samples.push(sample(&self.device, "power", &columns, asked));
+            poll.samples.push(sample(&self.device, POWER, &columns, asked));
         }
         poll.withheld = (self.is_pressed && self.reader.has(122)).then_some(NO_TIME);
         if kw.is_none() && !frame.form.is_a_meter {
@@ -194,7 +193,7 @@ impl Inverter {
                 let [pu, lowest_pu] = [voltage.highest, voltage.lowest].map(|pu| Some(Number::from_f64(pu)));
                 let devices = [&self.device].into_iter().chain(&self.options.voltage_for);
                 poll.samples
-                    .extend(devices.map(|it| sample(it, "voltage", &[("pu", pu), ("lowest_pu", lowest_pu)], asked)));
+                    .extend(devices.map(|it| sample(it, VOLTAGE, &[("pu", pu), ("lowest_pu", lowest_pu)], asked)));
             }
             Some(Err(why)) => poll.withheld = Some(why),
             None => {}

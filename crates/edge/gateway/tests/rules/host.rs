@@ -52,6 +52,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         is_timed: false,
         is_held: false,
         is_scheduled: false,
+        known_as: None,
     }
 }
 
