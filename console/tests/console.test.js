@@ -48,6 +48,12 @@ async function draft(name, text) {
   await page.getByLabel("Name").fill(name);
 }
 
+async function discardTheDraft() {
+  page.once("dialog", (question) => question.accept());
+  await press("Discard draft");
+  await panel("Program in force").waitFor();
+}
+
 /** Until the test ends, the page is given this grid in place of the village. */
 async function pretend(t, model, devices) {
   const json = { feeders: itemize(model), ...devices };
@@ -223,7 +229,7 @@ test("an error in a second file of a program is shown in that file", async () =>
   assert.equal(await page.locator(".cm-lintRange-error").innerText(), "voltag");
   await press("Write voltage");
   await see("The compiler accepts it.");
-  await press("Discard draft");
+  await discardTheDraft();
 });
 
 test("the editor keeps every keystroke, however quickly they come", async () => {
@@ -239,7 +245,7 @@ test("the editor keeps every keystroke, however quickly they come", async () => 
     await new Promise((resume) => setTimeout(resume, 300));
   }, typed);
   assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), `// ${typed}`);
-  await press("Discard draft");
+  await discardTheDraft();
 });
 
 test("a compile error is shown in place, blocks a deploy, and is fixed", async () => {
@@ -348,7 +354,7 @@ test("a draft is not overtaken by a change of the grid model alone", async () =>
   await shown;
   await page.getByRole("button", { name: "Run as shadow" }).click({ trial: true });
   assert.doesNotMatch(await panel("Draft").innerText(), /after this draft was begun/);
-  await press("Discard draft");
+  await discardTheDraft();
 });
 
 test("undo does not bring back a program that another deploy has replaced", async () => {
@@ -423,7 +429,7 @@ test("a stop is given, confirmed by every inverter, named as the reason, and lif
   await press("Deploy");
   await see("The stops and overrides in force bound them.");
   await press("Cancel");
-  await press("Discard draft");
+  await discardTheDraft();
   await follow("Overrides (1)");
   await confirm("Lift");
   await see("There are none.", panel("Overrides in force"));
@@ -449,11 +455,41 @@ test("a stop that is sent again after its lift is not shown as in force", async 
     await route.fulfill({ json: { outcome: "unknown", id: "lost", reason: "no answer in time" } });
   };
   await page.route("**/local/changes", loseTheAnswer, { times: 1 });
+  await page.route("**/v1/changes/lost", (route) => route.abort());
   await confirm("Stop");
   await see("no answer in time");
   await command("lift", "stop");
   await press("Send again");
   await see("has been lifted since, and is NOT in force");
+});
+
+test("an unknown outcome settles by itself, and a fact that has gone since is not simply called saved", async (t) => {
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  const change = { do: "put", relation: "exempt", row: { inverter: "f1i0" }, for_s: null };
+  const receipt = page.getByRole("status");
+  const put = async (id, meanwhile) => {
+    const answer = async (route) => {
+      assert.deepEqual(route.request().postDataJSON().change, change);
+      await meanwhile(() => route.fetch({ postData: { change, id } }));
+      await route.fulfill({ json: { outcome: "unknown", id, reason: "no answer in time" } });
+    };
+    await page.route("**/local/changes", answer, { times: 1 });
+    await page.goto(`${demo.origin}/#/facts`);
+    await panel("Put a fact").locator("select").selectOption("exempt");
+    await page.getByLabel("inverter", { exact: true }).fill("f1i0");
+    await confirm("Put");
+  };
+  await put("deleted", (send) => send().then(() => command("delete", "exempt", "inverter=f1i0")));
+  await see(/deleted or replaced, and is NOT in force/, receipt);
+  assert.match(await receipt.getAttribute("class"), /warning/);
+  await press("Dismiss");
+  await put("never-sent", () => {});
+  await see("has NOT saved it so far", receipt);
+  await command("put", "exempt", "inverter=f1i0", "--id", "never-sent");
+  await see(/^Saved as revision/, receipt);
+  await page.route("**/v1/reach/*", (route) => route.fulfill({ json: { out_of_reach: ["inverter/f1i0"] } }));
+  await confirm("Delete", panel("Facts in force"));
+  await see("NOT in force at these devices, which are out of reach: inverter/f1i0");
 });
 
 test("a refusal stays until it is dismissed, whatever is saved after it", async () => {
@@ -544,8 +580,9 @@ test("a draft is checked again after a failure, and is not replaced unasked", as
   const declined = page.waitForEvent("dialog").then((question) => question.dismiss());
   await panel("Deploys").getByRole("button", { name: "Open as draft" }).first().click();
   await declined;
+  await Promise.all([page.waitForEvent("dialog").then((question) => question.dismiss()), press("Discard draft")]);
   assert.equal(await page.getByLabel("Name").inputValue(), "mine.rules");
-  await press("Discard draft");
+  await discardTheDraft();
 });
 
 test("a draft ends when it is deployed with rules added for an output that it leaves", async () => {
@@ -578,6 +615,26 @@ test("an open account keeps the limit of its own moment", async (t) => {
   await press("Ask again", why);
   await see("by the rule on line 1.", why);
   await command("delete", "ceiling", "feeder=f1");
+});
+
+test("an account says what its gateway holds back, and which claim has won", async (t) => {
+  await page.route("**/v1/why/*", async (route) => {
+    const { outputs, ...why } = await (await route.fetch()).json();
+    const held_back = {
+      command: { kind: "set", values: [{ name: "kw", value: 6 }] },
+      revision: 9,
+      because: "it waits",
+    };
+    const claim = { value: 2, failsafe: 1.5, left_ms: 800, revision: 8, source: "p1" };
+    await route.fulfill({
+      json: { ...why, outputs: [{ ...outputs[0], reason: { kind: "held_back" }, held_back, claim }] },
+    });
+  });
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/grid/f2/f2i1`);
+  await see("f2i1 is out of the rules' control, because it waits.");
+  await see("Held back: kw 6, of revision 9, because it waits.");
+  await see("revision 8's, from p1: 2 for 800 ms more, and then 1.5.");
 });
 
 test("the event log has pages, down to its first event", async (t) => {
@@ -627,6 +684,59 @@ test("a broken address says so, search minds no letter case, and no column is cu
     const hidden = await page.locator(".rows").evaluateAll((all) => all.map((it) => it.scrollWidth - it.clientWidth));
     assert.equal(Math.max(...hidden), 0, path);
   }
+});
+
+test("every alarm can be acknowledged at 1,280 pixels, and a phone has every tab and Deploy on its screen", async (t) => {
+  const message = "Inverter f1i0 on feeder f1 ignores its setpoint: it produces 4.00 kW under a limit of 1.00.";
+  const alarm = {
+    id: 1,
+    key: ["a"],
+    priority: "high",
+    message,
+    feeder: "f1",
+    raised_ms: 1,
+    times: 12,
+    is_unseen: true,
+  };
+  await page.route("**/historian/alarms", (route) => route.fulfill({ json: { alarms: [alarm] } }));
+  t.after(() =>
+    Promise.all([page.unrouteAll({ behavior: "ignoreErrors" }), page.setViewportSize({ width: 1440, height: 900 })]),
+  );
+  const isInSight = (locator) =>
+    locator.evaluate(
+      (it) => it.getBoundingClientRect().right <= (it.closest(".panel") ?? document.body).getBoundingClientRect().right,
+    );
+  await page.setViewportSize({ width: 1280, height: 800 });
+  await page.goto(`${demo.origin}/#/grid/f1/f1i0`);
+  assert.ok(await isInSight(page.getByRole("button", { name: "Acknowledge" })));
+  await photograph(page, "narrow-alarm");
+  await page.setViewportSize({ width: 390, height: 800 });
+  for (const [path, name] of Object.entries({ overrides: "Stop", program: "Deploy", alarms: "Acknowledge" })) {
+    await page.goto(`${demo.origin}/#/${path}`);
+    const button = page.getByRole("button", { name, exact: true });
+    await button.waitFor();
+    await photograph(page, `phone-${path}`);
+    assert.ok((await isInSight(button)) && (await isInSight(page.getByRole("link", { name: "Overrides" }))), path);
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390, path);
+  }
+});
+
+test("the year of a past time can be typed again, and nothing is shown as -0", async (t) => {
+  const json = {
+    summary: "It was.",
+    is_gap: false,
+    measured: [{ time: 0, seconds: 60, energy_kwh: -1e-9 }],
+    setpoints: [],
+  };
+  await page.route("**/historian/why/*", (route) => route.fulfill({ json }));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(`${demo.origin}/#/grid/f1/f1i0/2026-03-15T12:00:00.000Z`);
+  assert.equal(await page.getByRole("group", { name: "Produced" }).locator("b").innerText(), "0.0");
+  const field = page.getByLabel("Past time");
+  await field.click({ position: { x: 10, y: 10 } });
+  for (const key of ["Tab", "Tab", ..."2025"]) await page.keyboard.press(key, { delay: 150 });
+  assert.match(await field.inputValue(), /^2025-03-1/);
+  await page.waitForURL(/2025-03-15T12/);
 });
 
 test("a viewer can look, and the keepers refuse the viewer's changes", async (t) => {

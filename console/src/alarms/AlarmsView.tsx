@@ -167,8 +167,12 @@ function AlarmTable({ alarms, acknowledge, hasNote, empty }: TableProps) {
       id={(it) => it.key.join(" ")}
       empty={empty}
       columns={[
-        { title: "State", show: state },
-        { title: "Raised", show: (it) => moment(it.raised_ms) + (it.times > 1 ? `, ${it.times} times` : "") },
+        { title: "State", show: state, wraps: true },
+        {
+          title: "Raised",
+          show: (it) => moment(it.raised_ms) + (it.times > 1 ? `, ${it.times} times` : ""),
+          wraps: true,
+        },
         { title: "What", show: (it) => <Message of={it} isNew={!it.acknowledged_by} />, wraps: true },
         { title: "", show: action, isNumber: true },
       ]}

@@ -12,6 +12,8 @@ export type Operator = { name: string; role: Role; demo: boolean };
 export type Status = {
   overrides?: Override[];
   override_count?: number;
+  /** Why those may lack a stop. */
+  overrides_in_doubt?: string;
   role: string;
   leader: string | null;
   revision: number;
@@ -43,7 +45,11 @@ export type Confirmations = {
   confirmed: number;
   unconfirmed: string[];
   standings?: Record<string, string>;
+  /** For a stop, the outputs that it does not stop. */
+  left_running?: { output: string; devices: number; because: string }[];
 };
+/** Of a saved revision. Each device is `table/id`. */
+export type Reach = { out_of_reach: string[] };
 
 export type Outcome =
   | { outcome: "saved"; revision: number; warnings: string }
@@ -69,8 +75,11 @@ export type Freshness = { oldest_ms: number | null; unheard: string[]; refresh_m
 export type Devices = {
   readings: Table[];
   setpoints: Table[];
-  /** By output. */
+  /** By input and output. */
   device_tables?: Record<string, string>;
+  /** By input, the name that it has after `as`. */
+  known_as?: Record<string, string>;
+  inverter_tables?: string[];
   freshness: Freshness;
 };
 /** Its tables have rows only for the devices that its feeders itemize. */
@@ -90,7 +99,7 @@ export type SummedFeeder = {
   };
   itemized?: Record<string, { id: string; rated_kw?: number }[] | undefined>;
 };
-export type GridModel = { tables: Table[] };
+export type GridModel = { tables: Table[]; inverter_tables?: string[] };
 
 export type SiteState = "unreachable" | "unheld" | "stale" | "rehomed" | "home" | "idle";
 export type Site = {
@@ -175,11 +184,15 @@ export type Reason =
   | { kind: "lapsed"; silent: string[] }
   | { kind: "partitioned"; parent: string }
   | { kind: "gateway_silent" }
+  | { kind: "held_back" }
   | { kind: "write_failed"; why: string }
   | { kind: "unreachable"; hosts: string[] }
   | { kind: "dropped"; revision: number }
   | { kind: "unwritable" }
   | { kind: "untraced"; why: string };
+type Command = { kind: "set" | "next" | "rate" | "hold" | "failsafe"; values: Variable[] };
+export type Claim = Record<"failsafe" | "left_ms" | "revision", number> & { value: number | null; source: string };
+export type HeldBack = { command: Command | null; revision: number; because: string };
 export type Account = {
   overrides?: Record<"name" | "owner" | "reason" | "allows", string>[];
   output: string;
@@ -189,7 +202,9 @@ export type Account = {
   gateway: string | null;
   holds: boolean;
   state: Variable[] | null;
-  command: { kind: "set" | "next" | "rate" | "hold" | "failsafe"; values: Variable[] } | null;
+  command: Command | null;
+  claim?: Claim | null;
+  held_back?: HeldBack | null;
   reason: Reason;
   readings: { input: string; device: string; site: string; values: Variable[]; age_ms: number }[];
   missing: Missing[];

@@ -13,10 +13,12 @@ type Options<T> = {
   every?: (answer: T) => number;
   /** Ask again whenever this changes. */
   since?: unknown;
+  /** How long an answer may take, if it is slow by nature. */
+  lateMs?: number;
 };
 
 /** Keeps the answer to a GET. Nothing is asked while the tab is hidden, nor before the last answer has come. */
-export function useAnswer<T>(path: string, { every, since }: Options<T> = {}): Answer<T> {
+export function useAnswer<T>(path: string, { every, since, lateMs = LATE_MS }: Options<T> = {}): Answer<T> {
   const [known, setKnown] = useState<Answer<T> & { path: string }>({ path });
   useEffect(() => {
     let isWanted = true;
@@ -25,7 +27,7 @@ export function useAnswer<T>(path: string, { every, since }: Options<T> = {}): A
     const keepAsking = async () => {
       for (await visible(); isWanted; await visible()) {
         try {
-          const late = every && setTimeout(fail, LATE_MS, "the answer is slow to come.");
+          const late = every && setTimeout(fail, lateMs, "the answer is slow to come.");
           const value = await call<T>("GET", path).finally(() => clearTimeout(late));
           const error = (value as { not_current?: string }).not_current;
           if (isWanted) setKnown({ path, value, error });

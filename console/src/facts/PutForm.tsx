@@ -1,6 +1,6 @@
 import { useState } from "preact/hooks";
 import type { NamedRow, Relation } from "../api/types";
-import { ChangeButton } from "../parts/ChangeButton";
+import { ChangeButton, pressOnEnter } from "../parts/ChangeButton";
 import { parseSpan, span, spell } from "../parts/format";
 
 const USUAL_LIFETIMES = ["1 min", "5 min", "15 min", "2 h", "8 h", "24 h"];
@@ -59,11 +59,4 @@ export function PutForm({ facts }: { facts: Relation[] }) {
       {forS === undefined && <p class="quiet">Give a time with its unit, as in 90s, 5m or 1h 30m.</p>}
     </div>
   );
-}
-
-/** The fields cannot be a form, since the dialog that their button opens has one. */
-function pressOnEnter(event: KeyboardEvent & { currentTarget: HTMLElement }) {
-  if (event.key !== "Enter" || !(event.target instanceof HTMLInputElement)) return;
-  event.preventDefault();
-  event.currentTarget.querySelector("button")?.click();
 }

@@ -1,5 +1,5 @@
 import { useMemo, useState } from "preact/hooks";
-import { FLOOR_PU, lowestAt, INVERTER_STATES, inverterState, type Live } from "../grid/live";
+import { type FeederLive, FLOOR_PU, INVERTER_STATES, inverterState } from "../grid/live";
 import type { Feeder } from "../grid/topology";
 import { Panel } from "../parts/basics";
 import { number } from "../parts/format";
@@ -16,7 +16,7 @@ const PITCH = 12;
 /** A feeder of more columns is too small to read when it is shown whole. */
 const MOST_LEGIBLE = 20;
 
-type Props = { feeder: Feeder; live: Live; ceilingPu: number; selected?: string; select: (id: string) => void };
+type Props = { feeder: Feeder; live: FeederLive; ceilingPu: number; selected?: string; select: (id: string) => void };
 
 export function Diagram({ feeder, ...props }: Props) {
   const { places, laneTops } = useMemo(() => measure(feeder), [feeder]);
@@ -96,12 +96,12 @@ function StretchMark({ place, live, ceilingPu, selected, select }: Omit<Props, "
   const { stretch, upstream } = place;
   const heard = stretch.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
   const [lowest, highest] = [
-    Math.min(...stretch.buses.flatMap((bus) => lowestAt(live, bus.id) ?? [])),
+    Math.min(...stretch.buses.flatMap((bus) => live.lowestPu?.get(bus.id) ?? [])),
     Math.max(...heard),
   ];
   const isUnder = highest <= ceilingPu && lowest < FLOOR_PU;
   const pu = heard.length === 0 ? undefined : isUnder ? lowest : highest;
-  const isWhole = !live.pu || heard.length === stretch.buses.length;
+  const isWhole = !stretch.buses.some((bus) => live.silent.includes(bus.id));
   const band = highest > ceilingPu ? "over" : isUnder ? "under" : isWhole ? "normal" : "unheard";
   const others = stretch.buses.length > 1 ? `, and ${stretch.buses.length - 1} beyond it` : "";
   const abreast = Math.min(ABREAST, stretch.inverters.length);
@@ -112,7 +112,7 @@ function StretchMark({ place, live, ceilingPu, selected, select }: Omit<Props, "
         <title>{`Bus ${stretch.id}, at controller ${stretch.controller}${others}`}</title>
       </circle>
       <text class={band} y={upstream ? -10 : -15}>
-        {live.pu ? number(pu, 3) : stretch.id}
+        {pu === undefined && isWhole ? !live.pu && stretch.id : number(pu, 3)}
       </text>
       {stretch.inverters.map((inverter, at) => (
         <rect

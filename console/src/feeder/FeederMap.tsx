@@ -1,7 +1,7 @@
 // A feeder drawn where it stands, from the `x` and `y` of its buses. North is up.
 
 import { useMemo } from "preact/hooks";
-import { inverterState, type Live, voltageBand } from "../grid/live";
+import { type FeederLive, inverterState, voltageBand } from "../grid/live";
 import type { Bus, Feeder } from "../grid/topology";
 import { number } from "../parts/format";
 
@@ -13,7 +13,7 @@ const RINGS = ["failsafe", "presumed", "unwritten", "unheard", "curtailed"] as c
 
 type Point = { x: number; y: number };
 type Box = Point & { width: number; height: number };
-type Props = { feeder: Feeder; live: Live; ceilingPu: number; selected?: string; select: (id: string) => void };
+type Props = { feeder: Feeder; live: FeederLive; ceilingPu: number; selected?: string; select: (id: string) => void };
 
 export function hasCoordinates({ buses }: Feeder) {
   return buses.every((bus) => bus.at) && new Set(buses.map(({ at }) => `${at!.x} ${at!.y}`)).size > 1;
@@ -27,9 +27,11 @@ export function FeederMap({ feeder, live, ceilingPu, selected, select }: Props) 
   };
   const radius = feeder.buses.length > 250 ? 2 : feeder.buses.length > 60 ? 3.5 : 5;
   const pu = (bus: Bus) => live.pu?.get(bus.id);
-  const band = (bus: Bus) => (live.pu ? voltageBand(pu(bus), ceilingPu) : "normal");
+  const silent = new Set(live.silent);
+  const hasSensor = (bus: Bus) => pu(bus) !== undefined || silent.has(bus.id);
+  const band = (bus: Bus) => (hasSensor(bus) ? voltageBand(pu(bus), ceilingPu) : "normal");
   const isChosen = (bus: Bus) => bus.inverters.some(({ id }) => id === selected);
-  const text = (bus: Bus) => (live.pu ? `${bus.id} ${number(pu(bus), 3)}` : bus.id);
+  const text = (bus: Bus) => (hasSensor(bus) ? `${bus.id} ${number(pu(bus), 3)}` : bus.id);
   // Buses in trouble get the first choice of room. The rest keep their order, so that labels stay where they are.
   const urgency = (bus: Bus) => 4 * +isChosen(bus) + 2 * +(band(bus) !== "normal") + +!points.has(bus.upstream!);
   const labels = label(

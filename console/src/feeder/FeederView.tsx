@@ -4,11 +4,12 @@ import type { Devices, GridModel, Relation } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Figures } from "../grid/Figures";
 import {
+  type FeederLive,
   feederState,
   INVERTER_STATES,
   inverterState,
-  type Live,
   liveOf,
+  onFeeder,
   type State,
   summarize,
   type Summary,
@@ -39,21 +40,29 @@ function Modelled({ name, model, ...props }: { name: string; model: GridModel; c
   if (!feeder) return <Notice tone="warning">The grid model has no feeder {name}.</Notice>;
   return (
     <Answered answer={relations}>
-      {({ relations }) => <Watcher feeder={feeder} isNamed={relations.some(namesFeeders)} {...props} />}
+      {({ relations }) => (
+        <Watcher feeder={feeder} isNamed={leadToFeeders(Object.keys(feeder.devices), relations)} {...props} />
+      )}
     </Answered>
   );
 }
 
-/** The keepers can pick out a feeder's devices only if the program's buses name their feeders. */
-function namesFeeders({ name, columns }: Relation) {
-  return name === "bus" && columns.some((column) => column.type === "feeder");
+/** The keepers can pick out a feeder's devices only if the program's own columns lead from those to their feeders. */
+function leadToFeeders(tables: string[], relations: Relation[]) {
+  const declared = relations.filter(({ kind }) => kind === "table");
+  const leading = new Set(["feeder"]);
+  for (const table of leading) {
+    for (const it of declared.filter(({ columns }) => columns.some(({ type }) => type === table))) leading.add(it.name);
+  }
+  const used = declared.filter(({ name }) => tables.includes(name));
+  return used.length > 0 && used.every(({ name }) => leading.has(name));
 }
 
 function Watcher(props: { feeder: Feeder; ceilings: Ceilings; isNamed: boolean } & Chosen) {
   const { feeder, ceilings, isNamed, ...chosen } = props;
   const query = isNamed ? `?of=${encodeURIComponent(`feeder:${feeder.id}`)}` : "";
   const devices = useAnswer<Devices>(`/v1/devices${query}`, { every });
-  const live = useMemo(() => devices.value && liveOf(devices.value), [devices.value]);
+  const live = useMemo(() => devices.value && onFeeder(feeder, liveOf(devices.value)), [devices.value, feeder]);
   return (
     <Answered answer={{ value: live, error: devices.error }}>
       {(live) => <LiveFeeder summary={summarize(feeder, ceilings(feeder.id), live)} live={live} {...chosen} />}
@@ -61,7 +70,7 @@ function Watcher(props: { feeder: Feeder; ceilings: Ceilings; isNamed: boolean }
   );
 }
 
-function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live: Live } & Chosen) {
+function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live: FeederLive } & Chosen) {
   const { feeder, ceilingPu } = summary;
   const select = (inverter: string) => location.replace(feederLink(feeder.id, inverter, atMs));
   const pick = (atMs?: number) => location.replace(feederLink(feeder.id, selected, atMs));
@@ -91,10 +100,11 @@ function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live:
   );
 }
 
-function Inverters(props: { feeder: Feeder; live: Live; selected?: string; select: (id: string) => void }) {
+function Inverters(props: { feeder: Feeder; live: FeederLive; selected?: string; select: (id: string) => void }) {
   const { feeder, live, selected, select } = props;
   const [search, setSearch] = useState("");
   const state = (inverter: Inverter): State => INVERTER_STATES[inverterState(inverter, live)];
+  const own = live.voltages.find(({ table }) => live.inverterTables.includes(table));
   return (
     <Panel title="Inverters" aside={<Search label="Inverter, bus or state" onInput={setSearch} />}>
       <DataTable<Inverter>
@@ -109,7 +119,7 @@ function Inverters(props: { feeder: Feeder; live: Live; selected?: string; selec
             show: (it) => <Tag tone={state(it).tone}>{state(it).word}</Tag>,
             sort: (it) => state(it).word,
           },
-          !!live.pu && numberColumn("Voltage pu", (it) => live.pu?.get(it.bus), 3),
+          !!live.pu && numberColumn("Voltage pu", (it) => (own ? own.pu.get(it.id) : live.pu?.get(it.bus)), 3),
           numberColumn("Rated kW", (it) => it.ratedKw, 2),
           !!live.kw && numberColumn("Output kW", (it) => live.kw?.get(it.id), 2),
           ...live.outputs.map(({ name, unit, values }) =>

@@ -1,7 +1,7 @@
 import { useRef, useState } from "preact/hooks";
 import type { Trend, TrendPoint } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
-import { type Live, type Summary, total } from "../grid/live";
+import { hasVoltage, type Live, type Summary, total } from "../grid/live";
 import { Panel, Tag } from "../parts/basics";
 import { count } from "../parts/format";
 import { Plot, type Trace } from "./Plot";
@@ -56,7 +56,7 @@ export function Trends({ summary, live, atMs, pick }: Props) {
   return (
     <Panel title="Trends" aside={spans}>
       <div class="abreast trends">
-        {live.pu && (
+        {hasVoltage(live) && (
           <div>
             <h3>Voltage, per unit</h3>
             <Plot {...shared} traces={voltages} places={3} range={(least, most) => [least - 0.004, most + 0.004]} />

@@ -1,10 +1,10 @@
-import { useMemo, useState } from "preact/hooks";
-import type { Account, Candidate, Facts, Rule, Variable, Why } from "../api/types";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
+import type { Account, Candidate, Claim, Facts, HeldBack, Rule, Variable, Why } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { ceilingsOf, type Feeder } from "../grid/topology";
 import { Answered, Notice, Panel, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
-import { cell, count, moment, number, some } from "../parts/format";
+import { cell, count, dateAndTime, moment, number, some } from "../parts/format";
 import { useCluster } from "../shell/context";
 import { Derivation } from "./Derivation";
 import { headline } from "./headline";
@@ -20,6 +20,9 @@ const SOURCES = {
   unwritten: "not written",
   dropped: "dropped: fail-safe",
 };
+
+/** With no latest time, a year has six digits. */
+const LATEST = "9999-12-31T23:59:59";
 
 type Props = { feeder: Feeder; atMs?: number; pick: (atMs?: number) => void };
 
@@ -39,13 +42,7 @@ function WhyDevice({ device, atMs, pick, feeder }: Props & { device: string }) {
   const [times, setTimes] = useState(0);
   const when = (
     <span class="actions">
-      <input
-        type="datetime-local"
-        aria-label="Past time"
-        step={1}
-        value={atMs ? new Date(atMs).toLocaleString("sv").replace(" ", "T") : ""}
-        onChange={(it) => it.currentTarget.value && pick(new Date(it.currentTarget.value).getTime())}
-      />
+      <PastTime atMs={atMs} pick={pick} />
       <button onClick={() => (atMs ? pick(undefined) : setTimes(times + 1))}>{atMs ? "Now" : "Ask again"}</button>
     </span>
   );
@@ -54,6 +51,17 @@ function WhyDevice({ device, atMs, pick, feeder }: Props & { device: string }) {
       {atMs ? <PastWhy device={device} atMs={atMs} /> : <LiveWhy key={times} {...{ device, feeder }} />}
     </Panel>
   );
+}
+
+/** While a year is being typed it is 2, then 20, and so on. The field is the typist's until it holds a time that could be meant. */
+function PastTime({ atMs, pick }: Pick<Props, "atMs" | "pick">) {
+  const field = useRef<HTMLInputElement>(null);
+  const typedMs = () => new Date(field.current!.value).getTime();
+  useEffect(() => {
+    if (typedMs() !== atMs) field.current!.value = atMs ? dateAndTime(atMs).replace(" ", "T") : "";
+  }, [atMs]);
+  const onChange = () => typedMs() > 0 && pick(typedMs());
+  return <input ref={field} type="datetime-local" aria-label="Past time" step={1} max={LATEST} onChange={onChange} />;
 }
 
 /** One setpoint is explained, and the account stays still to be read. Nothing that has changed since gets into it. */
@@ -83,11 +91,13 @@ function LiveWhy({ device, feeder }: { device: string; feeder: Feeder }) {
 }
 
 function Explanation({ account, sentence, at }: { account: Account; sentence: string; at: string }) {
-  const { setpoint, site, holder, gateway, readings, missing, disagreement } = account;
+  const { setpoint, site, holder, gateway, readings, missing, disagreement, claim, held_back } = account;
   return (
     <div class="why">
       <p class="headline">{sentence}</p>
       <Standing account={account} />
+      {held_back && <Waiting {...held_back} />}
+      {claim && claim.left_ms > 0 && <Winner {...claim} />}
       <p class="quiet" hidden={account.reason.kind === "dropped" || account.reason.kind === "unwritable"}>
         At {at}. Gateway {gateway}, at site {site}, served by {holder ?? "nobody"}
         {setpoint && `, on the plan of revision ${setpoint.revision}`}
@@ -100,9 +110,22 @@ function Explanation({ account, sentence, at }: { account: Account; sentence: st
   );
 }
 
+const values = (all: Variable[]) => all.map(({ name, value }) => `${name} ${cell(value)}`).join(", ");
+
+function Waiting({ command, revision, because }: HeldBack) {
+  const what = command ? values(command.values) || `the command ${command.kind}` : "the answer";
+  return <Notice tone="warning">{`Held back: ${what}, of revision ${revision}, because ${because}.`}</Notice>;
+}
+
+function Winner({ value, failsafe, left_ms, revision, source }: Claim) {
+  const what = value === null ? "its fail-safe," : `${cell(value)} for ${number(left_ms)} ms more, and then`;
+  return (
+    <p class="quiet">{`The claim that won is revision ${revision}'s, from ${source}: ${what} ${cell(failsafe)}.`}</p>
+  );
+}
+
 /** What is so at the device now: a state's row and its command, or a setpoint and its source. */
 function Standing({ account: { output, setpoint, holds, state, command, reason, overrides } }: { account: Account }) {
-  const values = (all: Variable[]) => all.map(({ name, value }) => `${name} ${cell(value)}`).join(", ");
   if (state) {
     const isWell = command && command.kind !== "failsafe";
     return (
@@ -166,6 +189,8 @@ function Because({ account: { reason, state, setpoint } }: { account: Account })
       return <p>It needs values from the site {reason.parent}, none of whose hosts can be reached.</p>;
     case "gateway_silent":
       return <p>Its gateway does not answer.</p>;
+    case "held_back":
+      return null;
     case "write_failed":
       return <p>Its gateway's driver cannot write it: {reason.why}.</p>;
     case "unreachable":

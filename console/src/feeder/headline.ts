@@ -37,7 +37,7 @@ export function headline(device: string, account: Account, feeder: Feeder, ceili
   return `${held}, while bus ${peak.bus} is at ${number(peak.pu, 3)} pu, ${how} its limit of ${ceilingPu}.`;
 }
 
-function cause({ reason }: Account) {
+function cause({ reason, held_back }: Account) {
   switch (reason.kind) {
     case "missing_reading":
       return `the ${reason.missing.input} of ${reason.missing.device} is missing`;
@@ -49,6 +49,8 @@ function cause({ reason }: Account) {
       return "rules give it different values";
     case "gateway_silent":
       return "its gateway is silent";
+    case "held_back":
+      return held_back?.because ?? "its gateway takes no answer";
     case "write_failed":
     case "unwritable":
       return "it cannot be written to";

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import type { Freshness } from "../api/types";
 import { Figure } from "../parts/basics";
 import { count, number, some } from "../parts/format";
-import { FLOOR_PU, ifKnown, type Live, type Summary, total, voltageBand } from "./live";
+import { FLOOR_PU, hasVoltage, ifKnown, type Live, type Summary, total, voltageBand } from "./live";
 
 /** The totals of one feeder, or of many. */
 export function Figures(props: { summaries: Summary[]; live: Live; children?: ComponentChildren }) {
@@ -19,17 +19,17 @@ export function Figures(props: { summaries: Summary[]; live: Live; children?: Co
   const place = summaries.length === 1 ? `at ${highest.highestBus}` : `on ${highest.feeder.id}`;
   return (
     <div class="figures">
-      {live.pu && summaries.length > 1 && (
+      {hasVoltage(live) && summaries.length > 1 && (
         <Figure label="Over their limit" unit={`of ${count(summaries.length, "feeder")}`} tone={over > 0 && "alarm"}>
           {number(highest.highestPu === undefined ? undefined : over)}
         </Figure>
       )}
-      {live.pu && (
+      {hasVoltage(live) && (
         <Figure label="Highest voltage" unit={highest.highestPu ? `pu ${place}` : "pu"} tone={over > 0 && "alarm"}>
           {number(highest.highestPu, 3)}
         </Figure>
       )}
-      {live.pu && (
+      {hasVoltage(live) && (
         <Figure
           label="Lowest voltage"
           unit={lowest.lowestPu ? `pu ${lowPlace}` : "pu"}

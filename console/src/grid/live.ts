@@ -1,23 +1,31 @@
-// What the console makes of readings and setpoints. It knows three relations by name, `voltage(bus; pu)`,
-// `power(inverter; kw)` and `limit(inverter; kw)`, and leaves out what a program does not have.
+// What the console makes of readings and setpoints. It knows the `voltage` of any device, and the `power` and `limit` of
+// inverters, as docs/names.md gives them. It leaves out what a program does not have.
 
 import type { Devices, Freshness, Source, SummedFeeder, Table } from "../api/types";
 import type { Tone } from "../parts/basics";
-import type { Feeder, Inverter } from "./topology";
+import { type Feeder, type Inverter, USUAL_INVERTER_TABLES } from "./topology";
 
 const ROUNDING_KW = 0.005;
 /** The bottom of ANSI C84.1 range A. */
 export const FLOOR_PU = 0.95;
 
 export type Output = { name: string; unit: string; values: Map<string, number>; sources: Map<string, Source> };
+/** Of the devices of one table. Of several phases `pu` is the highest. */
+type Voltages = { table: string; pu: Map<string, number>; lowestPu?: Map<string, number> };
 export type Live = {
-  /** Of several phases this is the highest, and the next is the lowest. */
-  pu?: Map<string, number>;
-  lowestPu?: Map<string, number>;
+  voltages: Voltages[];
+  inverterTables: string[];
   kw?: Map<string, number>;
   limitKw?: Map<string, number>;
   outputs: Output[];
   freshness: Freshness;
+};
+/** With one feeder's voltages by bus, if the program reads any. */
+export type FeederLive = Live & {
+  pu?: Map<string, number>;
+  lowestPu?: Map<string, number>;
+  /** The bus of each sensor that is not heard. */
+  silent: string[];
 };
 export type State = { word: string; tone?: Tone };
 
@@ -41,24 +49,23 @@ export type Summary = {
   failsafes: number;
   /** The inverters whose setpoints are known. The two counts above are of those alone. */
   known: number;
-  /** Buses with no voltage, and inverters that are missing from a sum. With any, the other figures are in doubt. */
+  /** Sensors with no voltage, and inverters that are missing from a sum. With any, the other figures are in doubt. */
   unheard: number;
 };
 
-export function liveOf({ readings, setpoints, device_tables, freshness }: Devices): Live {
-  const known = (tables: Table[], name: string, column: string) => {
-    const named = tables.filter((table) => table.name === name && table.columns.includes(column));
-    // The program may have an input of this name at other devices.
-    const table = named.find(({ columns }) => columns[0] === (name === "voltage" ? "bus" : "inverter")) ?? named[0];
-    return table && byDevice<number>(table, column);
-  };
+export function liveOf({ readings, setpoints, device_tables, known_as, inverter_tables, freshness }: Devices): Live {
+  const inverterTables = inverter_tables ?? USUAL_INVERTER_TABLES;
+  const tableOf = ({ name, columns }: Table) => device_tables?.[name] ?? columns[0];
+  const isOfInverters = (table: Table) => inverterTables.includes(tableOf(table));
+  const inputs = (name: string, column: string) =>
+    readings.filter((table) => (known_as?.[table.name] ?? table.name) === name && table.columns.includes(column));
+  const powers = inputs("power", "kw").filter(isOfInverters);
   // A gateway that is not heard may be served by a host that is not heard either, so its fail-safe is only a guess.
   const heard = (table: Table) => {
     const source = table.columns.indexOf("source");
     return { ...table, rows: table.rows.filter((row) => row[source] !== "presumed") };
   };
-  const ofInverters = setpoints.filter(({ name }) => (device_tables?.[name] ?? "inverter") === "inverter");
-  const outputs = ofInverters.map((table) => {
+  const outputs = setpoints.filter(isOfInverters).map((table) => {
     const unit = table.columns[1];
     return {
       name: table.name,
@@ -68,13 +75,36 @@ export function liveOf({ readings, setpoints, device_tables, freshness }: Device
     };
   });
   return {
-    pu: known(readings, "voltage", "pu"),
-    lowestPu: known(readings, "voltage", "lowest_pu"),
-    kw: known(readings, "power", "kw"),
-    limitKw: known(ofInverters.map(heard), "limit", "kw"),
+    voltages: inputs("voltage", "pu").map((table) => ({
+      table: tableOf(table),
+      pu: byDevice<number>(table, "pu"),
+      lowestPu: table.columns.includes("lowest_pu") ? byDevice<number>(table, "lowest_pu") : undefined,
+    })),
+    inverterTables,
+    kw: powers.length > 0 ? new Map(powers.flatMap((table) => [...byDevice<number>(table, "kw")])) : undefined,
+    limitKw: outputs.find(({ name }) => name === "limit")?.values,
     outputs,
     freshness,
   };
+}
+
+export const hasVoltage = (live: Live) => live.voltages.length > 0;
+
+/** A bus has the highest and the lowest of all that is measured at it. One with no sensor is not missed. */
+export function onFeeder(feeder: Feeder, live: Live): FeederLive {
+  const [pu, lowestPu, silent] = [new Map<string, number>(), new Map<string, number>(), [] as string[]];
+  for (const voltages of live.voltages) {
+    for (const { id, bus } of feeder.devices[voltages.table] ?? []) {
+      const highest = voltages.pu.get(id);
+      if (highest === undefined) {
+        silent.push(bus);
+      } else {
+        pu.set(bus, Math.max(highest, pu.get(bus) ?? -Infinity));
+        lowestPu.set(bus, Math.min(voltages.lowestPu?.get(id) ?? highest, lowestPu.get(bus) ?? Infinity));
+      }
+    }
+  }
+  return { ...live, ...(hasVoltage(live) && { pu, lowestPu }), silent };
 }
 
 function byDevice<T>(table: Table, column: string) {
@@ -104,9 +134,6 @@ export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof type
   return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
 }
 
-/** A bus's lowest phase, or its only voltage. */
-export const lowestAt = (live: Live, bus: string) => live.lowestPu?.get(bus) ?? live.pu?.get(bus);
-
 export function voltageBand(pu: number | undefined, ceilingPu: number) {
   if (pu === undefined) return "unheard";
   return pu > ceilingPu ? "over" : pu < FLOOR_PU ? "under" : "normal";
@@ -114,16 +141,14 @@ export function voltageBand(pu: number | undefined, ceilingPu: number) {
 
 const share = (kw: number, ofKw: number) => (ofKw > ROUNDING_KW ? kw / ofKw : 0);
 
-export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summary {
-  const volts = feeder.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
+export function summarize(feeder: Feeder, ceilingPu: number, live: FeederLive): Summary {
+  const [highestBus, highestPu] = [...(live.pu ?? [])].sort((a, b) => b[1] - a[1]).at(0) ?? [];
+  const [lowestBus, lowestPu] = [...(live.lowestPu ?? [])].sort((a, b) => a[1] - b[1]).at(0) ?? [];
   const states = feeder.inverters.map((inverter) => inverterState(inverter, live));
   const inState = (wanted: string) => states.filter((state) => state === wanted).length;
   const sum = (of: (inverter: Inverter) => number | undefined) => total(feeder.inverters.map(of));
   const isInDoubt = ({ id }: Inverter, at: number) =>
     UNKNOWN.includes(states[at]) || [live.kw, live.limitKw].some((known) => known && !known.has(id));
-  const highestPu = volts.length > 0 ? Math.max(...volts) : undefined;
-  const lows = feeder.buses.flatMap((bus) => lowestAt(live, bus.id) ?? []);
-  const lowestPu = lows.length > 0 ? Math.min(...lows) : undefined;
   const ratedKw = sum(({ ratedKw }) => ratedKw);
   const withheldKw = sum(({ id, ratedKw = 0 }) => Math.max(0, ratedKw - (live.limitKw?.get(id) ?? ratedKw)));
   const unknownKw = sum(({ id, ratedKw }) => (live.limitKw?.has(id) ? 0 : ratedKw)) ?? 0;
@@ -133,9 +158,9 @@ export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summar
     inverters: feeder.inverters.length,
     ceilingPu,
     highestPu,
-    highestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === highestPu)?.id,
+    highestBus,
     lowestPu,
-    lowestBus: feeder.buses.find((bus) => lowestAt(live, bus.id) === lowestPu)?.id,
+    lowestBus,
     outputKw: sum(({ id }) => live.kw?.get(id)),
     allowedKw: sum(({ id }) => live.limitKw?.get(id)),
     ratedKw,
@@ -143,16 +168,22 @@ export function summarize(feeder: Feeder, ceilingPu: number, live: Live): Summar
     curtailed: inState("curtailed"),
     failsafes: inState("failsafe"),
     known: states.filter((state) => !UNKNOWN.includes(state)).length,
-    unheard: feeder.inverters.filter(isInDoubt).length + (live.pu ? feeder.buses.length - volts.length : 0),
+    unheard: feeder.inverters.filter(isInDoubt).length + live.silent.length,
   };
 }
 
 /** Joins the keepers' sums to the figures of the devices that they have itemized. */
 export function summarizeSummed(summed: SummedFeeder, ceilingPu: number, live: Live): Summary {
   const { id, controller = "", inverters, rated_kw: ratedKw, sums, itemized } = summed;
-  const buses = (itemized?.bus ?? []).map(({ id }) => ({ id, controller: "", inverters: [] }));
-  const listed = (itemized?.inverter ?? []).map(({ id, rated_kw }) => ({ id, bus: "", ratedKw: rated_kw }));
-  const rest = summarize({ id, controller, buses, inverters: listed }, ceilingPu, live);
+  const devices = Object.fromEntries(
+    Object.entries(itemized ?? {}).map(([table, all = []]) => [
+      table,
+      all.map(({ id, rated_kw }) => ({ id, bus: id, ratedKw: rated_kw })),
+    ]),
+  );
+  const listed = live.inverterTables.flatMap((table) => devices[table] ?? []);
+  const feeder = { id, controller, buses: [], inverters: listed, devices };
+  const rest = summarize(feeder, ceilingPu, onFeeder(feeder, live));
   if (!sums) return rest;
   const known = (kw = 0) => kw - rest.unknownKw;
   const all = {
@@ -165,7 +196,7 @@ export function summarizeSummed(summed: SummedFeeder, ceilingPu: number, live: L
     curtailed: rest.curtailed + sums.curtailed,
     known: rest.known + inverters - listed.length,
   };
-  const [highest, lowest] = live.pu ? [sums.highest_pu, sums.lowest_pu] : [];
+  const [highest, lowest] = hasVoltage(live) ? [sums.highest_pu, sums.lowest_pu] : [];
   if (highest && highest[0] > (rest.highestPu ?? -Infinity)) [all.highestPu, all.highestBus] = highest;
   if (lowest && lowest[0] < (rest.lowestPu ?? Infinity)) [all.lowestPu, all.lowestBus] = lowest;
   return all;

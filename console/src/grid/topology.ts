@@ -5,7 +5,12 @@ import type { Cell, Facts, GridModel, Table } from "../api/types";
 /** The top of ANSI C84.1 range A, for a feeder with no `ceiling` fact. */
 const USUAL_CEILING_PU = 1.05;
 
-export type Inverter = { id: string; bus: string; ratedKw?: number };
+/** For an answer that does not say. */
+export const USUAL_INVERTER_TABLES = ["inverter"];
+
+/** One that the model puts on no bus counts as a bus of its own. */
+export type Device = { id: string; bus: string };
+export type Inverter = Device & { ratedKw?: number };
 export type Bus = {
   id: string;
   controller: string;
@@ -13,14 +18,22 @@ export type Bus = {
   at?: { x: number; y: number };
   inverters: Inverter[];
 };
-export type Feeder = { id: string; controller: string; baseKv?: string; buses: Bus[]; inverters: Inverter[] };
+export type Feeder = {
+  id: string;
+  controller: string;
+  baseKv?: string;
+  buses: Bus[];
+  inverters: Inverter[];
+  /** By table, with the buses and inverters too. */
+  devices: Record<string, Device[] | undefined>;
+};
 export type Ceilings = (feeder: string) => number;
 
 export function feedersOf(model: GridModel): Map<string, Feeder> {
   const file = (name: string) => records<string>(model.tables.find((table) => table.name === name));
   const feeders = new Map<string, Feeder>();
   for (const { id, controller, base_kv } of file("feeder")) {
-    feeders.set(id, { id, controller, baseKv: base_kv, buses: [], inverters: [] });
+    feeders.set(id, { id, controller, baseKv: base_kv, buses: [], inverters: [], devices: {} });
   }
   const upstream = new Map(file("line").map((line) => [line.to_bus, line.from_bus]));
   const buses = new Map<string, Bus>();
@@ -29,10 +42,17 @@ export function feedersOf(model: GridModel): Map<string, Feeder> {
     buses.set(id, { id, controller, upstream: upstream.get(id), at, inverters: [] });
     feeders.get(feeder)?.buses.push(buses.get(id)!);
   }
-  for (const { id, bus, rated_kw } of file("inverter")) {
-    buses.get(bus)?.inverters.push({ id, bus, ratedKw: rated_kw ? Number(rated_kw) : undefined });
+  const feederOf = new Map(file("bus").map((bus) => [bus.id, bus.feeder]));
+  for (const table of model.tables.filter(({ columns }) => columns.includes("id"))) {
+    const hasInverters = (model.inverter_tables ?? USUAL_INVERTER_TABLES).includes(table.name);
+    for (const row of records<string>(table)) {
+      const device = { id: row.id, bus: row.bus || row.id, ratedKw: row.rated_kw ? Number(row.rated_kw) : undefined };
+      const feeder = feeders.get(row.feeder || feederOf.get(row.bus)!);
+      if (!feeder) continue;
+      (feeder.devices[table.name] ??= []).push(device);
+      if (hasInverters) [feeder, buses.get(row.bus)].forEach((it) => it?.inverters.push(device));
+    }
   }
-  feeders.forEach((feeder) => (feeder.inverters = feeder.buses.flatMap((bus) => bus.inverters)));
   return feeders;
 }
 

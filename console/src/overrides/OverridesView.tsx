@@ -1,23 +1,43 @@
-import { useMemo, useState } from "preact/hooks";
-import type { Confirmations, Override, Status } from "../api/types";
+import { useState } from "preact/hooks";
+import type { Override, Status } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Tag } from "../parts/basics";
-import { ChangeButton } from "../parts/ChangeButton";
+import { ChangeButton, pressOnEnter } from "../parts/ChangeButton";
 import { DataTable, textColumn } from "../parts/DataTable";
-import { count, dateAndTime, moment, some, span } from "../parts/format";
+import { dateAndTime, some, span } from "../parts/format";
 import { useCluster } from "../shell/context";
+import { Headcount } from "./Headcount";
 
 const STOP = "stop";
 const LIST_EVERY_MS = 5000;
-const UNCONFIRMED_SHOWN = 10;
+const DOUBT_EVERY_MS = 1000;
+
+type Listed = { overrides: Override[] };
 
 export function StopNotices({ status }: { status: Status }) {
+  const { overrides = [], overrides_in_doubt: doubt } = status;
+  return doubt ? <DoubtedStops known={overrides} doubt={doubt} /> : <Stops overrides={overrides} />;
+}
+
+/** A follower's status is always in doubt, but its list is not, once its leader has confirmed that. */
+function DoubtedStops({ known, doubt }: { known: Override[]; doubt: string }) {
+  const { value, error } = useAnswer<Listed>("/v1/overrides", { every: () => DOUBT_EVERY_MS });
+  const [overrides, why] = value && !error ? [value.overrides] : [known, error ?? doubt];
+  return (
+    <>
+      {why && <Notice tone="warning">A stop may be in force that is not shown here: {why}</Notice>}
+      <Stops overrides={overrides} />
+    </>
+  );
+}
+
+function Stops({ overrides }: Listed) {
   const notice = (it: Override) => (
     <Notice tone="alarm">
       A stop by <b>{it.owner}</b> is in force: {it.reason}
     </Notice>
   );
-  return <>{status.overrides?.filter((it) => it.name === STOP).map(notice)}</>;
+  return <>{overrides.filter((it) => it.name === STOP).map(notice)}</>;
 }
 
 export function OverridesView() {
@@ -25,7 +45,7 @@ export function OverridesView() {
   return (
     <div class="stack">
       <Panel title="Stop every inverter">
-        <p class="padded">
+        <p class="padded" onKeyDown={pressOnEnter}>
           <input
             placeholder="Reason"
             aria-label="Reason"
@@ -35,7 +55,7 @@ export function OverridesView() {
           <ChangeButton
             primary
             change={{ do: "stop", reason }}
-            what="stop: every limit is at most 0, until it is lifted"
+            what="give the stop to every device, until it is lifted"
           >
             Stop
           </ChangeButton>{" "}
@@ -49,18 +69,20 @@ export function OverridesView() {
 
 function InForce() {
   const { operator, status } = useCluster();
-  const listed = useAnswer<{ overrides: Override[] }>("/v1/overrides", {
-    every: ({ overrides }) => (overrides.some((it) => it.since_unix_s === null) ? 300 : LIST_EVERY_MS),
-    since: status.override_count,
+  const listed = useAnswer<Listed & { not_current?: string }>("/v1/overrides", {
+    every: ({ overrides, not_current }) =>
+      overrides.some((it) => it.since_unix_s === null) ? 300 : not_current ? DOUBT_EVERY_MS : LIST_EVERY_MS,
+    since: `${status.override_count} ${Boolean(status.overrides_in_doubt)}`,
   });
   const since = (it: Override) =>
     it.since_unix_s === null ? <Tag tone="warning">not known to be saved</Tag> : dateAndTime(it.since_unix_s * 1000);
-  const lift = ({ id, name, owner, reason }: Override) => {
+  const lift = ({ id, name, owner, reason, since_unix_s }: Override) => {
+    const when = since_unix_s === null ? "" : ` of ${dateAndTime(since_unix_s * 1000)}`;
     const force = owner !== operator.name;
     return (
       <ChangeButton
         change={{ do: "lift", name, force, ids: [id] }}
-        what={`lift ${name} (${reason})${force ? `, though it is ${owner}'s` : ""}`}
+        what={`lift ${owner}'s ${name}${when} (${reason})${force ? ", though it is not yours" : ""}`}
       >
         Lift
       </ChangeButton>
@@ -73,15 +95,19 @@ function InForce() {
           <DataTable<Override>
             rows={overrides}
             id={(it) => it.id}
-            empty="There are none."
+            empty={listed.error ? "Whether any is in force is not known." : "There are none."}
             columns={[
               textColumn("Name", (it) => it.name),
-              textColumn("Bound", bound),
+              { ...textColumn("Bound", bound), wraps: true },
               textColumn("Owner", (it) => it.owner),
               { ...textColumn("Reason", (it: Override) => it.reason), wraps: true },
               { title: "Since", show: since },
               textColumn("Ends in", (it) => (it.ends_in_s === null ? "" : span(it.ends_in_s))),
-              { title: "Confirmed by", wraps: true, show: (it) => <Headcount key={it.id} override={it} /> },
+              {
+                title: "Confirmed by",
+                wraps: true,
+                show: (it) => <Headcount key={it.id} id={it.id} atOnce={it.name === STOP} />,
+              },
               { title: "", show: lift },
             ]}
           />
@@ -91,36 +117,8 @@ function InForce() {
   );
 }
 
-function bound({ output, at_least, at_most, on }: Override) {
+function bound({ name, output, at_least, at_most, on }: Override) {
+  if (name === STOP) return "stopped everywhere";
   const bounds = [at_least && `at least ${at_least}`, at_most && `at most ${at_most}`].filter(Boolean).join(" and ");
   return `${output} ${bounds} ${on.length > 0 ? `on ${some(on)}` : "everywhere"}`;
-}
-
-/** A count asks every gateway that is concerned, so it is not repeated by itself. */
-function Headcount({ override }: { override: Override }) {
-  const [counts, setCounts] = useState(override.name === STOP ? 1 : 0);
-  return (
-    <>
-      {counts > 0 && <Confirmed key={counts} id={override.id} />}{" "}
-      <button onClick={() => setCounts(counts + 1)}>{counts > 0 ? "Count again" : "Count"}</button>
-    </>
-  );
-}
-
-function Confirmed({ id }: { id: string }) {
-  const { value, error } = useAnswer<Confirmations>(`/v1/overrides/${id}/confirmations?most=${UNCONFIRMED_SHOWN}`);
-  const at = useMemo(() => moment(Date.now()), [value]);
-  if (!value) return <span class="quiet">{error ?? "Counting"}</span>;
-  const { devices, confirmed, standings } = value;
-  const unconfirmed = value.unconfirmed.map((it) => (standings?.[it] ? `${it} (${standings[it]})` : it));
-  const more = devices - confirmed - unconfirmed.length;
-  return (
-    <>
-      <Tag tone={confirmed < devices || devices === 0 ? "alarm" : "good"}>
-        {confirmed} of {count(devices, "device")}
-      </Tag>{" "}
-      <span class="quiet">as of {at}.</span>
-      {confirmed < devices && ` Not by ${unconfirmed.join(", ")}${more > 0 ? ` and ${more} more` : ""}.`}
-    </>
-  );
 }

@@ -42,6 +42,13 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
   );
 }
 
+/** Its fields cannot be a form, since the dialog that their button opens has one. */
+export function pressOnEnter(event: KeyboardEvent & { currentTarget: HTMLElement }) {
+  if (event.key !== "Enter" || !(event.target instanceof HTMLInputElement)) return;
+  event.preventDefault();
+  event.currentTarget.querySelector("button")?.click();
+}
+
 /** From text such as `limit=rated_kw, reactive=0`. The keepers say what is wrong with a name or a value. */
 function byOutput(text: string) {
   const pairs = text

@@ -57,7 +57,12 @@ export function DataTable<Row>({ rows, id, empty, selected, ...props }: Props<Ro
           {sorted.slice(0, most).map((row) => (
             <tr key={id(row)} data-id={id(row)} class={id(row) === selected ? "selected" : ""}>
               {columns.map((column) => (
-                <td class={column.isNumber ? "number" : column.wraps ? "wraps" : ""}>{column.show(row)}</td>
+                <td
+                  data-title={column.title || undefined}
+                  class={column.isNumber ? "number" : column.wraps ? "wraps" : ""}
+                >
+                  {column.show(row)}
+                </td>
               ))}
             </tr>
           ))}

@@ -8,7 +8,7 @@ export function number(value: number | undefined | null, places = 0, leastPlaces
   const key = `${leastPlaces} ${places}`;
   if (!formats.has(key)) {
     const digits = { minimumFractionDigits: leastPlaces, maximumFractionDigits: places };
-    formats.set(key, new Intl.NumberFormat("en", digits));
+    formats.set(key, new Intl.NumberFormat("en", { ...digits, signDisplay: "negative" }));
   }
   return formats.get(key)!.format(value);
 }

@@ -31,10 +31,8 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
   const base = draft && draft.baseText !== inForce.text ? draft : present;
   const [program, basedOn] = [draft?.program ?? inForce, base.basedOn];
   const edit = (program: ProgramText) => setDraft({ ...base, program });
-  const begin = (program: ProgramText) => {
-    const isWanted = !draft || confirm(`Discard your draft of ${draft.program.name}?`);
-    if (isWanted) setDraft({ ...present, program });
-  };
+  const mayDiscard = () => !draft || confirm(`Discard your draft of ${draft.program.name}?`);
+  const begin = (program: ProgramText) => mayDiscard() && setDraft({ ...present, program });
   const overtaker = base === draft && status.program && status.program.revision > basedOn ? status.program : undefined;
   const mayEdit = may(operator, "operate");
   const onEdit = (text: string) => edit({ ...program, text });
@@ -51,7 +49,7 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
         disabled={!mayEdit}
         onInput={(it) => edit({ ...program, name: it.currentTarget.value })}
       />
-      <button disabled={!draft} onClick={() => setDraft(null)}>
+      <button disabled={!draft} onClick={() => mayDiscard() && setDraft(null)}>
         Discard draft
       </button>
       <ChangeButton

@@ -1,7 +1,7 @@
 import { useRef, useState } from "preact/hooks";
 import { AlarmBadge, AlarmsView, useAlarms } from "../alarms/AlarmsView";
 import { call, logOut } from "../api/call";
-import type { Change, Operator, Outcome, Status } from "../api/types";
+import type { Change, Operator, Outcome, Reach, Status } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { ControllersView } from "../controllers/ControllersView";
 import { FactsView } from "../facts/FactsView";
@@ -10,6 +10,7 @@ import { GridView } from "../grid/GridView";
 import { WithCeilings } from "../grid/WithCeilings";
 import { OverridesView, StopNotices } from "../overrides/OverridesView";
 import { Notice, Tag } from "../parts/basics";
+import { some } from "../parts/format";
 import { ProgramView } from "../program/ProgramView";
 import { ClusterContext, may, useHash } from "./context";
 import { DemoBar } from "./DemoBar";
@@ -17,6 +18,17 @@ import { isGoodNews, type Receipt, ReceiptNotice } from "./ReceiptNotice";
 
 const STATUS_EVERY_MS = 2000;
 const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts", "Overrides"];
+/** For the page with the stop, which must not wait for a keeper to answer. */
+const NO_STATUS: Status = {
+  role: "",
+  leader: null,
+  revision: 0,
+  program: null,
+  shadow: null,
+  keepers: [],
+  revoked: [],
+  alarms: [],
+};
 
 export function Shell({ operator }: { operator: Operator }) {
   const [, named, ...path] = useHash().split("/");
@@ -27,6 +39,9 @@ export function Shell({ operator }: { operator: Operator }) {
   const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: outcomes });
   const alarms = useAlarms();
 
+  const known = status.value ?? (view === "overrides" ? NO_STATUS : undefined);
+  const isLed = !status.error && Boolean(status.value?.leader);
+
   const dismiss = (number: number) => setReceipts((all) => all.filter((it) => it.number !== number));
   const show = (receipt: Receipt) => {
     dismiss(receipt.number);
@@ -36,9 +51,11 @@ export function Shell({ operator }: { operator: Operator }) {
     setReceipts((all) => all.filter((it) => !isGoodNews(it)));
     show({ number, what });
     const outcome = await call<Outcome>("POST", "/local/changes", { change, id }).catch((error: Error) => error);
-    const hasNoRevision = change.do === "stop" || change.do === "lift";
-    show({ number, what, outcome, hasNoRevision, repeat: (id) => save(change, what, id, number) });
+    show({ number, what, outcome, verb: change.do, repeat: (id) => save(change, what, id, number) });
     setOutcomes((count) => count + 1);
+    if (change.do === "put" || change.do === "delete") {
+      warnOfTheUnreached(outcome).then((outcome) => outcome && show({ number, what, outcome }));
+    }
   };
 
   return (
@@ -70,19 +87,28 @@ export function Shell({ operator }: { operator: Operator }) {
         ))}
         {status.value && <StopNotices status={status.value} />}
         {view === "alarms" && <AlarmsView list={alarms} mayAcknowledge={may(operator, "operate")} />}
-        {status.value && view !== "alarms" && (
-          <ClusterContext.Provider value={{ operator, status: status.value, alarms, save }}>
-            <View view={view} path={path} isDeployed={status.value.program !== null} />
+        {known && view !== "alarms" && (
+          <ClusterContext.Provider value={{ operator, status: known, alarms, save }}>
+            <View view={view} path={path} isDeployed={known.program !== null} />
           </ClusterContext.Provider>
         )}
       </main>
       <div class="receipts">
         {receipts.map((it) => (
-          <ReceiptNotice key={it.number} receipt={it} dismiss={() => dismiss(it.number)} />
+          <ReceiptNotice key={it.number} receipt={it} isLed={isLed} dismiss={() => dismiss(it.number)} />
         ))}
       </div>
     </>
   );
+}
+
+/** The outcome with one more warning, if it is saved and some devices cannot get it. */
+async function warnOfTheUnreached(outcome: Outcome | Error) {
+  if (outcome instanceof Error || outcome.outcome !== "saved") return;
+  const reach = await call<Reach>("GET", `/v1/reach/${outcome.revision}`).catch(() => undefined);
+  if (!reach?.out_of_reach.length) return;
+  const warning = `It is NOT in force at these devices, which are out of reach: ${some(reach.out_of_reach, 20)}`;
+  return { ...outcome, warnings: outcome.warnings + warning };
 }
 
 function View({ view, path, isDeployed }: { view: string; path: string[]; isDeployed: boolean }) {

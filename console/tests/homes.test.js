@@ -1,0 +1,103 @@
+// The console of a cluster whose equipment and keepers misbehave on demand. Each test goes on from the last.
+
+import assert from "node:assert/strict";
+import { after, afterEach, before, test } from "node:test";
+import { homes, KEEPERS } from "./homes.js";
+import { launch, photograph, serve, visit } from "./rig.js";
+
+const errors = [];
+const answers = Object.fromEntries(Array.from({ length: 14 }, (_, at) => [`h${at + 1}`, "sent"]));
+Object.assign(answers, { h1: "seen", h2: "acknowledged", h3: "contradicted" });
+let browser, cluster, served, page;
+
+const row = (id) => page.locator(`tr[data-id="${id}"]`);
+const see = (text, within = page) => within.getByText(text).first().waitFor();
+const press = (name) => page.getByRole("button", { name, exact: true }).click();
+const figure = (name) => page.getByRole("group", { name });
+const signal = (name, keepers) => keepers.forEach((it) => cluster.keepers[it].kill(name));
+
+before(async () => {
+  [browser, cluster] = [await launch(), await homes(answers)];
+  served = await serve("console", "--no-open", "--profile", cluster.profile);
+  page = await visit(browser, served.link, errors);
+  await page.setViewportSize({ width: 1280, height: 800 });
+});
+
+afterEach(() => assert.deepEqual(errors.splice(0), []));
+
+after(() => Promise.all([browser?.close(), served?.stop(), cluster?.stop()]));
+
+test("homes that measure their own voltages are shown as inverters, and none is said to be unheard", async () => {
+  for (const place of ["on f1", "at b1"]) {
+    await see(/^14$/, figure("Curtailed"));
+    await see("1.040", figure("Highest voltage"));
+    await see(/^28$/, figure("Solar output"));
+    assert.equal(await figure("In doubt").count(), 0, place);
+    await page.goto(`${served.origin}/#/grid/f1`);
+    await see("curtailed", row("h14"));
+  }
+  await see("1.010", row("h1"));
+  assert.equal(await page.locator(".diagram .inverter").count(), 14);
+  assert.equal(await page.locator(".diagram .bus.unheard").count(), 0);
+  await photograph(page, "homes");
+});
+
+test("Enter gives the stop, which is not confirmed by devices that are only sent it, acknowledge it or contradict it", async () => {
+  await page.goto(`${served.origin}/#/overrides`);
+  await page.getByPlaceholder("Reason").fill("a fire");
+  await page.getByPlaceholder("Reason").press("Enter");
+  await press("Sign and save");
+  await see("1 of 14 devices", page.locator(".tag.alarm").locator(".."));
+  await press("Show all 13");
+  await see("only sent", row("home/h9"));
+  await see("only acknowledged", row("home/h2"));
+  await see("CONTRADICTED", row("home/h3"));
+  await photograph(page, "stop-unconfirmed");
+  await page.setViewportSize({ width: 390, height: 800 });
+  await photograph(page, "phone-stop");
+  const { x, width } = await page.getByRole("button", { name: "Lift" }).boundingBox();
+  assert.ok(x + width < 390);
+  await page.setViewportSize({ width: 1280, height: 800 });
+});
+
+test("the count goes on by itself, even when it is whole", async () => {
+  for (const id in answers) answers[id] = "seen";
+  await page.locator(".tag.good").filter({ hasText: "14 of 14 devices" }).waitFor();
+  answers.h5 = "contradicted";
+  await see("CONTRADICTED", row("home/h5"));
+  answers.h5 = "seen";
+});
+
+test("a whole count still says what the stop leaves running", async () => {
+  const left_running = [{ output: "discharge", devices: 2, because: "It is declared `stop none`." }];
+  const json = { devices: 14, confirmed: 14, unconfirmed: [], left_running };
+  await page.route("**/confirmations*", (route) => route.fulfill({ json }));
+  await see("discharge is left running at 2 devices: It is declared stop none.");
+  await page.unrouteAll();
+});
+
+test("a lift says whose stop it ends, and when that was given", async () => {
+  await press("Lift");
+  await see(/^lift administer's stop of \d{4}-.* \(a fire\)$/, page.getByRole("dialog"));
+  await press("Sign and save");
+  await see("There are none.");
+});
+
+test("with every keeper paused, a reload still has the stop, and nothing says that none is in force", async () => {
+  signal("SIGSTOP", KEEPERS);
+  await page.reload();
+  assert.ok(await page.getByRole("button", { name: "Stop", exact: true }).isEnabled());
+  await see("Nothing here is up to date");
+  assert.equal(await page.getByText("There are none.").count(), 0);
+  await photograph(page, "keepers-paused");
+});
+
+test("a leader that has yet to hear from every keeper shows its doubt of the stop", async () => {
+  signal("SIGCONT", KEEPERS.slice(1));
+  await see(/^A stop may be in force that is not shown here: .*whether s1 passed a stop on/);
+  await see("Whether any is in force is not known.");
+  await photograph(page, "stop-in-doubt");
+  signal("SIGCONT", ["s1"]);
+  await see("There are none.");
+  await page.getByText("A stop may be in force").waitFor({ state: "detached" });
+});
