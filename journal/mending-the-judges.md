@@ -41,7 +41,7 @@ A `should_panic` test passed however much worse its bug got, and no open story c
 
 For a bug that needs luck, to play every draw would have cost the suite many minutes: one has 1,000. So a few are always played, then more until one shows it, and their mean is bounded. Those bounds are loose, since any change of
 timing redraws them: 1.3 to 90 times today's figure, the most for the rarest. They catch a bug that becomes common, and not one that doubles. Where the outcome is all or nothing, as with an inverter at full power, the bound is 1 and adds little.
-The cold start's time stops at 20 s, where the simulator gives up, so it now measures the mean wait.
+The cold start's time stops at 20 s, where the simulator gives up, so it now runs for a minute more and measures the mean wait.
 
 ## Deleted
 

@@ -279,7 +279,7 @@ fn a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long() {
 #[test]
 fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_seconds() {
     let draws = (1..=5).map(|seed| {
-        let mut stage = lakeshore(1.0, seed);
+        let mut stage = lakeshore(60.0, seed);
         stage.0.board_cores = 0.003;
         let record = simulate(&stage);
         let served_at = |writes: &Vec<poletop_record::Write>| {
@@ -290,7 +290,7 @@ fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_
         let waits = inverters.iter().map(|&[id]| limits.and_then(|it| it.get(id)).map_or(record.run.end, served_at));
         waits.map(|at| (at.seconds() - 10.0).max(0.0)).sum::<f64>() / inverters.len() as f64
     });
-    poletop_known::Issue { measure: "seconds beyond ten that an inverter waits", right: 0.0, worst: 10.9 }
+    poletop_known::Issue { measure: "seconds beyond ten that an inverter waits", right: 0.0, worst: 30.0 }
         .is_on_average(3, draws);
 }
 
