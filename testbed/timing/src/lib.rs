@@ -24,7 +24,7 @@ use poletop_language::Role;
 use poletop_record::{Record, Report};
 
 /// Devices times runs of the reference that any record may have. It counts work and not seconds, so that figures repeat.
-const BUDGET: usize = 10_000_000;
+const BUDGET: usize = 4_000_000;
 /// A large grid gets this many runs for each second, which costs about a quarter of what simulating it does.
 const RUNS_A_SECOND: f64 = 20.0;
 /// Beyond this many inputs and outputs, the reference's runs would not fit in memory beside the record.
