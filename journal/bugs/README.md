@@ -354,7 +354,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A latch with two delays repeated its command](a-latch-with-two-delays-repeated-its-command.md)
 - [A removed inverter's late fail-safe landed on its replacement](a-late-failsafe-landed-on-a-replacement.md)
 - [A late frame was kept because its host was still sending](a-late-frame-was-kept-for-its-host.md)
-- [A late restore lifts a latch that a new gateway has tripped](a-late-restore-lifts-a-latch-that-a-new-gateway-has-tripped.md) **Partly open.**
+- [A late restore lifts a latch that a new gateway has tripped](a-late-restore-lifts-a-latch-that-a-new-gateway-has-tripped.md)
 - [A lift overtakes a tag that was saved before it](a-lift-overtakes-the-tag-that-was-saved-before-it.md)
 - [A lift that a link held back ended a stop that was given meanwhile](a-lift-that-was-held-back-ended-a-later-stop.md)
 - [A lift waited behind overrides that were sealed afresh](a-lift-waited-behind-overrides-that-were-sealed-afresh.md)

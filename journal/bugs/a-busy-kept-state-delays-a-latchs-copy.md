@@ -14,3 +14,5 @@ One `kept` state that changes each second can keep another's trip from the keepe
 
 **Cost.** A gateway whose rows take turns can give a word each second. A row that has itself jumped 30 times in a few minutes can still wait 12 s for its copy:
 `known_issue_a_busy_row_has_a_copy_of_its_last_jump_at_once`.
+
+**Since.** [Stamps and the hosts' record](../stamps.md) have replaced this mechanism, and ended what it left open.

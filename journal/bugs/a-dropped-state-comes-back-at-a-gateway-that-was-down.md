@@ -24,3 +24,5 @@ or if a `rate` still moves the row after 5 s. Each of those errs towards keeping
 The keepers' half has [its own](a-dropped-states-copy-comes-back-on-an-empty-disk.md), and three more in `gateway/tests/rules/copies.rs` have holders, and gateways that run.
 
 **Cost.** A gateway with a row off its starts asks for a permit whenever its assignment skips a revision. After a lapse, its outputs wait up to 2 s for that.
+
+**Since.** [Stamps and the hosts' record](../stamps.md) have replaced this mechanism, and ended what it left open.

@@ -26,3 +26,5 @@ In the keeper, `a_released_device_comes_with_the_copy_of_its_rows` and the one b
 
 **Cost.** A jump takes two permits and one more entry of the log. A row has 30 of those at once, and then one in 10 s. A running rate takes one a minute. The keepers hold each
 row in memory, which `memory_mb` does not count. A gateway that restarts with no leader fails safe whatever depends on its `kept` states, at other gateways too.
+
+**Since.** [Stamps and the hosts' record](../stamps.md) have replaced this mechanism, and ended what it left open.

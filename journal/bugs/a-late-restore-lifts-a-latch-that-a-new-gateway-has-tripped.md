@@ -14,3 +14,5 @@ its gateway's disk was lost too, and the backup may have its trip. So the number
 **Cost.** None.
 
 **Open.** The story `a_late_restore_trips_a_latch_that_was_reset` shows that last case.
+
+**Since.** [Stamps and the hosts' record](../stamps.md) have replaced this mechanism, and ended what it left open.

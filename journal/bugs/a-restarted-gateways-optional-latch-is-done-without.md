@@ -22,3 +22,5 @@ if the disk is behind it: one that was old or empty, or whose gateway crashed wi
 **Tests.** The story `a_restarted_gateways_optional_latch_cannot_trip`, `a_latch_trips_before_the_first_permit_and_no_copy_undoes_that`, and the one before it.
 
 **Cost.** After a restart with no leader, whatever could depend on the state fails safe rather than change, until it is set or a permit comes. If another gateway of the scope is dead meanwhile, so is whatever could depend on its `optional` readings.
+
+**Since.** [Stamps and the hosts' record](../stamps.md) have replaced this mechanism, and ended what it left open.

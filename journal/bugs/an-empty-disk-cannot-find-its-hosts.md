@@ -15,3 +15,5 @@ A tester (a model) who wrote none of the code found it with the outside check, i
 | A gateway tells its own pole who its hosts are, and is told back. | A new message from nearly every gateway of a flat tree, with addresses that have no seal. |
 
 **Test.** The story `an_empty_disk_cannot_find_the_hosts_that_remember_it`.
+
+**Since.** [Stamps and the hosts' record](../stamps.md) have replaced this mechanism, and ended what it left open.

@@ -21,16 +21,7 @@ pub struct Gateways {
 
 pub fn at_a_start() -> PermitRequest {
     let nonce = fastrand::u64(..);
-    PermitRequest {
-        nonce,
-        terms: None,
-        let_go: None,
-        sent: None,
-        search: None,
-        kept: None,
-        follows: Vec::new(),
-        inventory: None,
-    }
+    PermitRequest { nonce, terms: None, let_go: None, sent: None, search: None, kept: None, inventory: None }
 }
 
 impl Gateways {

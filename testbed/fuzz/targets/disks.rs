@@ -9,7 +9,8 @@ use std::sync::LazyLock;
 use poletop_fuzz::{OnlyThePlan, PLAN, SLICES, damaged};
 use poletop_gateway::{Config, Gateway, Instant, Saved};
 use poletop_language::Number;
-use poletop_plan::permit::{Later, SavedState, SentCommand};
+use poletop_plan::kept::SavedState;
+use poletop_plan::permit::{Later, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{Assignments, DeviceName, NodeId, Revision};
 use poletop_protocol::link::Unsecured;
@@ -21,7 +22,7 @@ const GATEWAY: &str = "bus/b0";
 static SAVED: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let (me, device) = (NodeId::of(GATEWAY), DeviceName { table: "bus".into(), id: "b0".into() });
     let sealed = Assignments::of(&PLAN.slices[0]).excerpt(me, &SLICES[0]).unwrap();
-    let states = vec![SavedState { device: device.clone(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)] }];
+    let states = vec![SavedState { device: device.clone(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)], stamp: Default::default() }];
     let in_force = Some((Number::ONE, Sending { delivery: Delivery::Unknown, place: Some(1) }, me));
     let commands = vec![SentCommand { device: device.clone(), output: "excess".into(), stamp: 1, in_force, later: Later::OnDiskOf(me) }];
     let (owed, revocations) = (vec![(&device, "limit", Revision(1), Number::ONE)], Vec::<u8>::new());

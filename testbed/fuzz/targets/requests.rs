@@ -15,7 +15,8 @@ use poletop_inspect::api::{Draft, PeriodsQuery};
 use poletop_keeper::{Action, Answer, Change, Config, Keeper, ProgramText, Request, Role, Ticket};
 use poletop_language::{Grid, Number};
 use poletop_operator::api::SignedChange;
-use poletop_plan::permit::{Later, LetGo, PermitRequest, PermitRequests, SavedState, SentCommand, SentCommands};
+use poletop_plan::kept::SavedState;
+use poletop_plan::permit::{Later, LetGo, PermitRequest, PermitRequests, SentCommand, SentCommands};
 use poletop_plan::{Contact, DeviceName, NodeId};
 use poletop_protocol::message::encode;
 
@@ -101,7 +102,7 @@ impl Cluster {
 fn request(gateway: &str, let_go: Option<LetGo>, stamp: u64) -> PermitRequests {
     let commands = vec![SentCommand { device: inverter(), output: "close".into(), stamp, in_force: None, later: Later::Lost }];
     let sent = Some(Box::new(SentCommands { commands, signature: Vec::new() }));
-    vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, kept: None, follows: Vec::new(), inventory: None, search: None })]
+    vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, kept: None, inventory: None, search: None })]
 }
 
 fn inverter() -> DeviceName {
@@ -144,7 +145,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         cluster.ask_for(&id, change);
         cluster.keepers.iter().for_each(|keeper| drop((keeper.status(), keeper.snapshot().facts())));
     }
-    let states = vec![SavedState { device: inverter(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)] }];
+    let states = vec![SavedState { device: inverter(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)], stamp: Default::default() }];
     let word = encode(&request(HOLDER, Some(LetGo { number: 1_000_000, states, ..LetGo::default() }), 3));
     let requests = match input {
         [b'd', blows @ ..] => postcard::from_bytes(&damaged(&word, blows)),

@@ -37,9 +37,9 @@ impl From<SocketAddr> for Address {
     }
 }
 
-/// Stands in for a gateway's signature: its name, and as many bytes as a real one has with its certificate.
-fn signature(gateway: NodeId) -> Vec<u8> {
-    [&gateway.0.to_le_bytes()[..], &[0; 440]].concat()
+/// Stands in for a gateway's signature: its name, a checksum, and as many bytes as a real one has with its certificate.
+fn signature(gateway: NodeId, text: &[u8]) -> Vec<u8> {
+    [&gateway.0.to_le_bytes()[..], blake3::hash(text).as_bytes(), &[0; 408]].concat()
 }
 
 pub fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
@@ -55,7 +55,7 @@ pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
             name: name.clone(),
             boot,
             memory: poletop_plan::Memory::UNLIMITED,
-            sign: Box::new(move |_| signature(id)),
+            sign: Box::new(move |text| signature(id, text)),
             contacts: contacts
                 .map(|member| Contact { name: member.name.as_str().into(), address: "".into() })
                 .collect(),

@@ -3,11 +3,13 @@
 //! A keeper seals each slice once. The seal covers the root of a hash tree over the site's assignments, so that a host
 //! can hand a gateway its own assignment with a short proof, and cannot change a word of it.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::hash_tree::{Hash, HashTree};
+use crate::kept::Drops;
 use crate::{
     Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
     SealedSlice, Shape, Signatures, SiteId, Slice, Word, deflate, earlier,
@@ -37,6 +39,7 @@ pub struct Assignment {
     pub duties: Vec<Duty>,
     /// Of the slice's. A gateway believes no revocation that a keeper has not sealed in this way.
     pub revocations: RevokedDigest,
+    pub drops: Drops,
 }
 
 impl Assignment {
@@ -110,7 +113,8 @@ impl Slice {
             size_of::<T>() + postcard::experimental::serialized_size(value).expect("a slice always encodes")
         }
         let contact = |host: &NodeId| self.contacts.iter().find(|contact| contact.id() == *host);
-        let heading = HEADING_BYTES + self.label.hosts.iter().filter_map(contact).map(size).sum::<usize>();
+        let heading =
+            HEADING_BYTES + size(&self.drops) + self.label.hosts.iter().filter_map(contact).map(size).sum::<usize>();
         let duties = self.parts.iter().flat_map(|part| part.gateways.iter().map(|leaf| part.duty(leaf)));
         duties.map(|duty| heading + size(&duty)).fold(0, usize::saturating_add).saturating_mul(COPIES)
     }
@@ -134,6 +138,7 @@ impl Slice {
             hosts: hosts.clone(),
             duties,
             revocations,
+            drops: self.drops.clone(),
         };
         duties.into_iter().map(assignment).collect()
     }
@@ -189,17 +194,29 @@ impl From<poletop_earlier::gateway::SealedAssignment> for SealedAssignment {
 impl SealedAssignment {
     /// The assignment and who sealed it, unless it is forged or damaged.
     pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, KeyId)> {
-        let inflate = |bytes| Memory::UNLIMITED.inflate(bytes, MOST_INFLATION * Assignment::LONGEST + LONGEST_PLAIN);
-        let inflated = self.bytes.strip_prefix(&DEFLATED).map(inflate).transpose().ok()?;
-        let bytes = inflated.as_ref().unwrap_or(&self.bytes);
-        let root = HashTree::root_above(leaf(bytes), &self.path);
+        let bytes = self.plain()?;
+        let root = HashTree::root_above(leaf(&bytes), &self.path);
         let sealer = signatures.sealing_key(&[self.slice, root].concat(), &self.seal)?;
-        let assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
-            Some(bytes) => postcard::from_bytes(bytes).ok()?,
-            None => earlier::assignment::read(bytes)?,
-        };
-        assignment.duties.iter().all(|duty| duty.revision <= assignment.revision).then_some((assignment, sealer))
+        Some((decode(&bytes)?, sealer))
     }
+
+    /// The seal is not checked, so this is only for one from the gateway's own disk.
+    pub fn revision(&self) -> Option<Revision> {
+        Some(decode(&self.plain()?)?.revision)
+    }
+
+    fn plain(&self) -> Option<Cow<'_, [u8]>> {
+        let Some(deflated) = self.bytes.strip_prefix(&DEFLATED) else { return Some(Cow::Borrowed(&self.bytes)) };
+        Memory::UNLIMITED.inflate(deflated, MOST_INFLATION * Assignment::LONGEST + LONGEST_PLAIN).ok().map(Cow::Owned)
+    }
+}
+
+fn decode(bytes: &[u8]) -> Option<Assignment> {
+    let assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
+        Some(bytes) => postcard::from_bytes(bytes).ok()?,
+        None => earlier::assignment::read(bytes)?,
+    };
+    assignment.duties.iter().all(|duty| duty.revision <= assignment.revision).then_some(assignment)
 }
 
 fn leaf(bytes: &[u8]) -> Hash {

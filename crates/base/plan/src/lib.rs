@@ -12,6 +12,7 @@ pub mod evidence;
 mod formula;
 mod frame;
 mod hash_tree;
+pub mod kept;
 mod keys;
 mod limit;
 pub mod manifest;

@@ -13,6 +13,7 @@ use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
 use crate::directive::{Directive, DirectiveId, Headcount, SealedDirective, Subject};
+use crate::kept::{SavedState, Series};
 use crate::schedule::{Mark, SealedBundle};
 use crate::write::{Delivery, Sending};
 use crate::{Assignment, Contact, DeviceName, KeyId, NodeId, Revision, Signatures, SiteId, Slice};
@@ -24,15 +25,15 @@ pub struct Permit {
     pub nonce: u64,
     /// From [`number_at`]. All the rest is as of that entry.
     pub number: u64,
+    pub series: Series,
     /// Of the gateway's slice. An assignment that is older may have plans which its devices have moved past.
     pub revision: Revision,
     pub terms: Terms,
     pub standing: Standing,
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
-    /// The keepers' copies of the `kept` rows of the devices that it has, holds or follows. Each is as its gateway had it when
-    /// that took the permit with this number, so it is newer than any disk whose last permit is an earlier one.
-    pub states: Vec<(u64, SavedState)>,
+    /// The keepers' copies of the `kept` rows of the devices that it has or holds.
+    pub states: Vec<SavedState>,
     /// All that the keepers have been told of the devices that it has or holds.
     pub commands: Vec<SentCommand>,
 }
@@ -104,15 +105,6 @@ pub struct SentCommands {
     pub signature: Vec<u8>,
 }
 
-/// The row of one `kept` state.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SavedState {
-    pub device: DeviceName,
-    pub name: Arc<str>,
-    /// There are none if a program has dropped the state since. That replaces any earlier row. See also [`SavedState::dropped_at`].
-    pub columns: Vec<(Arc<str>, Number)>,
-}
-
 /// All of a permit that a running gateway may need a new one for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Terms {
@@ -158,9 +150,6 @@ pub struct PermitRequest {
     /// Those that its last permit lacked.
     pub sent: Option<Box<SentCommands>>,
     pub kept: Option<Box<KeptRows>>,
-    /// Devices that have left the gateway, and would be its own again if operators went back a release. Each has the number of
-    /// the newest rows of it that the gateway knows, and the leader answers if it has newer.
-    pub follows: Vec<(DeviceName, u64)>,
     pub search: Option<Search>,
     /// In answer to a summons.
     pub inventory: Option<Box<Inventory>>,
@@ -207,11 +196,9 @@ pub struct LetGo {
     pub signature: Vec<u8>,
 }
 
-/// A gateway's word of its `kept` rows, as they were when it took the permit with this number.
+/// A gateway's word of the `kept` rows that the keepers lack.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeptRows {
-    pub number: u64,
-    /// Those that the keepers' copies differ from, or have done since they were made.
     pub rows: Vec<SavedState>,
     /// Over [`KeptRows::text`].
     pub signature: Vec<u8>,
@@ -311,11 +298,12 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
             gateway: *gateway,
             nonce,
             number,
+            series: Series::default(),
             revision,
             terms,
             standing: Standing::Assigned,
             hosts: Vec::new(),
-            states: request.kept.iter().flat_map(|it| it.rows.iter().map(|row| (it.number, row.clone()))).collect(),
+            states: request.kept.iter().flat_map(|it| it.rows.clone()).collect(),
             commands: Vec::new(),
         })
     };
@@ -341,36 +329,6 @@ impl Terms {
     }
 }
 
-impl SavedState {
-    pub fn emptied(&self) -> SavedState {
-        SavedState { device: self.device.clone(), name: self.name.clone(), columns: Vec::new() }
-    }
-
-    /// What a deploy must keep, besides the key, for a state to go on: its name, and those of its columns in any order.
-    pub fn declaration(&self) -> Arc<str> {
-        declaration(&self.name, self.columns.iter().map(|(name, _)| &**name).filter(|name| !name.is_empty()))
-    }
-
-    /// If this is a copy from before the deploy that dropped its state: that revision. It is in a last column with no name, so
-    /// that no state can take the row, and no stored type is changed.
-    pub fn dropped_at(&self) -> Option<Revision> {
-        let (_, revision) = self.columns.last().filter(|(name, _)| name.is_empty())?;
-        revision.millionths().try_into().ok().map(Revision)
-    }
-
-    pub fn with_a_drop_at(mut self, revision: Revision) -> SavedState {
-        self.columns.extend(Number::from_millionths(revision.0.into()).ok().map(|it| ("".into(), it)));
-        self
-    }
-}
-
-/// See [`SavedState::declaration`].
-pub fn declaration<'a>(name: &str, columns: impl Iterator<Item = &'a str>) -> Arc<str> {
-    let mut columns = Vec::from_iter(columns);
-    columns.sort_unstable();
-    format!("{name}({})", columns.join(",")).into()
-}
-
 impl LetGo {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
@@ -390,7 +348,7 @@ impl Inventory {
 impl KeptRows {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
-        encode(&("kept rows", self.number, &self.rows))
+        encode(&("kept rows", &self.rows))
     }
 
     /// Whether one permit has room for these devices and these rows.
@@ -398,7 +356,7 @@ impl KeptRows {
         devices: impl IntoIterator<Item = &'a DeviceName>,
         rows: impl IntoIterator<Item = &'a SavedState>,
     ) -> bool {
-        let bytes_of = |row| postcard::experimental::serialized_size(&(u32::MAX, row)).expect("a row always encodes");
+        let bytes_of = |row: &SavedState| postcard::experimental::serialized_size(row).expect("a row always encodes");
         devices.into_iter().map(Terms::bytes_of).chain(rows.into_iter().map(bytes_of)).sum::<usize>() <= Terms::LONGEST
     }
 }

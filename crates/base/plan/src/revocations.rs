@@ -34,6 +34,11 @@ pub trait Signatures {
         Some(KeyId { holder: self.sealed_by(body, seal)?, generation: self.generation_in(seal) })
     }
 
+    /// The key of the gateway that signed this text, if one did. Only a gateway asks, of its own record.
+    fn gateways_key(&self, _text: &[u8], _signature: &[u8]) -> Option<KeyId> {
+        None
+    }
+
     /// Whether an operator with the role `administer` signed this statement of a change.
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool;
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::hash_tree::Hash;
+use crate::kept::Drops;
 use crate::{
     AnyRevocation, Assignments, Contact, Memory, NodeId, OperatorRevocation, Part, Revision, SignedRevocation, SiteId,
     Unread,
@@ -40,6 +41,8 @@ pub struct Slice {
     pub keepers: Vec<NodeId>,
     /// Every revocation that has been saved. The keeper adds them as it seals the slice.
     pub revocations: Vec<SignedRevocation>,
+    /// The keeper adds these too.
+    pub drops: Drops,
     /// For the hosts, depots, neighbours' hosts and keepers.
     pub contacts: Vec<Contact>,
 }

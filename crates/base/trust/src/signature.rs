@@ -88,6 +88,10 @@ impl Signatures for Trust {
         key_behind(seal).map(|key| key.generation).unwrap_or_default()
     }
 
+    fn gateways_key(&self, text: &[u8], signature: &[u8]) -> Option<KeyId> {
+        Some(KeyId { holder: self.gateway_that_let_go(text, signature)?, generation: self.generation_in(signature) })
+    }
+
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
         self.administrator_who_signed(statement, signature).is_some()
     }

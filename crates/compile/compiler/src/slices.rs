@@ -230,6 +230,7 @@ impl Custody {
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (self.id(it), ids(hosts(it))))),
             keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
             keepers: named(&self.keeper_names),
+            drops: Default::default(),
             revocations: Vec::new(),
             contacts: known.into_iter().map(|&known| site_list.at(known).contact.clone()).collect(),
         };

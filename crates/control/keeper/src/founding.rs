@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_controller::Instant;
+use poletop_plan::kept::Series;
 use poletop_plan::{NodeId, Revision};
 
 use crate::clock::Source;
@@ -251,6 +252,9 @@ impl Keeper {
         }
         let own_incarnation = self.incarnation();
         ledger.founder = own_incarnation;
+        if ledger.custody.series == Series::default() {
+            ledger.begin_a_series();
+        }
         ledger.tip = Tip { era: self.promised, term: FOUNDING_TERM, index: ledger.tip.index + 1 + leap };
         self.raft = consensus::member(ledger.founder, Log::new(ledger));
         // The pledges stand for the votes: nobody else has this era's log, so nobody else can stand.

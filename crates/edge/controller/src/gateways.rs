@@ -11,6 +11,7 @@ use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt};
+use poletop_protocol::record::{self, RecordTalk};
 use poletop_protocol::timing::LATE;
 
 use crate::atoms::Atoms;
@@ -91,8 +92,7 @@ pub struct Gateways {
     /// Those, with any from before this start, and whether the disk lacks some.
     stored_claims: Claims,
     has_new_claims: bool,
-    /// See [`Message::LastStamp`].
-    stamps: BTreeMap<NodeId, u64>,
+    records: BTreeMap<NodeId, record::Kept>,
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
     joined: BTreeMap<NodeId, Joined>,
@@ -191,6 +191,17 @@ impl Gateways {
         }
     }
 
+    pub fn hear_of_its_record(&mut self, gateway: NodeId, talk: RecordTalk, out: &mut Outside) {
+        match self.records.entry(gateway).or_default().answer(talk) {
+            // A jump may be waiting for it.
+            Some(has @ RecordTalk::Has(_)) => {
+                out.links.send_copies(gateway, Message::Record(has), out.links.is_lossy())
+            }
+            Some(shown) => out.links.send(gateway, Message::Record(shown)),
+            None => out.counters.forged += 1,
+        }
+    }
+
     pub fn hear_check_in(&mut self, sender: Sender, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
         let gateway = sender.id;
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
@@ -227,13 +238,10 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
-        self.stamps.extend(check_in.newest_stamp().map(|stamp| (gateway, stamp)));
-        if let Some(&stamp) = self.stamps.get(&gateway).filter(|_| check_in.claim.is_none()) {
-            out.links.send(gateway, Message::LastStamp(stamp));
-        }
         self.claims.extend(check_in.claim.map(|claim| (gateway, claim)));
         let claim = self.claims.get(&gateway).copied();
-        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, claim };
+        let record = self.records.get(&gateway).map(record::Kept::name).unwrap_or_default();
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, claim, record };
         out.links.send(gateway, Message::Receipt(receipt));
         self.deposits.offer(gateway, stock, out);
     }

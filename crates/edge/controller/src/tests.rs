@@ -686,16 +686,8 @@ fn a_gateway_of_no_site_here_is_told_that_a_revocation_has_replaced_its_assignme
 fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
     let mut victim = Victim::new(false, 1);
     let (gateway, relay) = (victim.gateway(), victim.controller.out.me);
-    let request = PermitRequest {
-        nonce: 1,
-        terms: None,
-        let_go: None,
-        sent: None,
-        kept: None,
-        follows: Vec::new(),
-        inventory: None,
-        search: None,
-    };
+    let request =
+        PermitRequest { nonce: 1, terms: None, let_go: None, sent: None, kept: None, inventory: None, search: None };
     let asking = CheckIn { request: Some(request.clone()), lacks_a_depot: true, ..check_in(0) };
     victim.say(gateway, Message::CheckIn(asking));
     let permits = grant_as_planned(std::slice::from_ref(&victim.slice), 1, &vec![(gateway, request)]);
@@ -714,7 +706,6 @@ fn a_pole_cannot_flood_a_keeper_with_requests_for_permits() {
             let_go: None,
             sent: None,
             kept: None,
-            follows: Vec::new(),
             inventory: None,
             search: None,
         };
@@ -766,7 +757,6 @@ fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_no
         let_go: None,
         sent: None,
         kept: None,
-        follows: Vec::new(),
         inventory: None,
         search: None,
     });
@@ -789,27 +779,20 @@ fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_no
 
 #[test]
 fn a_holder_hands_over_thousands_of_kept_states() {
-    use poletop_plan::permit::{LetGo, SavedState};
+    use poletop_plan::kept::SavedState;
+    use poletop_plan::permit::LetGo;
 
     let state = |row: u32| SavedState {
         device: poletop_plan::DeviceName { table: "inverter".into(), id: row.to_string().into() },
         name: "latch".into(),
         columns: vec![("tripped".into(), poletop_number::Number::ONE)],
+        stamp: Default::default(),
     };
     let let_go = Some(LetGo { number: 1, states: (0..4_000).map(state).collect(), ..LetGo::default() });
     let mut victim = Victim::new(false, 1);
     let (gateway, request) = (
         victim.gateway(),
-        PermitRequest {
-            nonce: 1,
-            terms: None,
-            let_go,
-            sent: None,
-            kept: None,
-            follows: Vec::new(),
-            inventory: None,
-            search: None,
-        },
+        PermitRequest { nonce: 1, terms: None, let_go, sent: None, kept: None, inventory: None, search: None },
     );
     let check_in = CheckIn {
         site: None,

@@ -19,9 +19,9 @@ fn no_slice_is_opened_that_a_board_has_no_memory_for() {
     let mut rig = Rig::new();
     let (key, site) = (rig.issue("stolen", Role::Substation), node_id().home_site());
     let label = Label { site, revision: Revision(9), hosts: vec![node_id()], depots: Vec::new() };
-    let (parts, neighbours, keepers, revocations, contacts) = Default::default();
+    let (parts, neighbours, keepers, revocations, drops, contacts) = Default::default();
     let keeps = vec![NodeId(0).home_site(); 8_100_000];
-    let sealed = Slice { label, parts, neighbours, keeps, keepers, revocations, contacts }
+    let sealed = Slice { label, parts, neighbours, keeps, keepers, revocations, drops, contacts }
         .seal(|text| key.sign(Purpose::Seal, text));
 
     rig.config.memory_mb = Some(64);

@@ -158,10 +158,6 @@ impl Gateway {
         }
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
-        let has_skipped = self.assignment.as_ref().is_some_and(|old| assignment.revision.0 - old.revision.0 > 1);
-        if has_skipped && !self.out.disk.saved().states.iter().all(|row| self.devices.states.starts_at(row)) {
-            self.permits.note_skip(assignment.revision, now);
-        }
         self.overrides.note_assignment();
         // Within a generation, revisions leap only after a loss or a restore.
         let leap_of = |it: Revision| it.max(Revision::first_of(assignment.revision.generation())).last_before_a_leap();

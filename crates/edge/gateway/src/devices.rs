@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use poletop_plan::permit::SavedState;
 use poletop_plan::{Assignment, Input, Revision};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::{LogicalClock, Reading};
 
 use crate::Instant;
+use crate::kept::rows::Rows;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::recent::Stay;
@@ -33,11 +33,11 @@ pub struct Devices {
 }
 
 impl Devices {
-    pub fn new(restored: Vec<SavedState>, now: Instant) -> Devices {
+    pub fn new(rows: Rows, now: Instant) -> Devices {
         Devices {
             sensors: Sensors::new(now),
             outputs: Outputs::default(),
-            states: States::new(restored),
+            states: States::new(rows),
             timetables: Timetables::default(),
             watching_since: now,
             clock: LogicalClock::new(now),
@@ -49,7 +49,7 @@ impl Devices {
     pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
         let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
         self.outputs.follow(outputs(), out.now);
-        self.states.follow(assignment.revision, outputs().map(|(_, output)| output), out);
+        self.states.follow(assignment.revision, outputs().map(|(_, output)| output), &assignment.drops, out);
         self.wiring.follow(&assignment.duties, out.now);
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()), out.now);

@@ -1,12 +1,14 @@
 //! Reads a gateway's disk, whichever release wrote it. Mend `upgrade` when [`Saved`] changes.
 
+use std::collections::BTreeSet;
+
 use poletop_earlier::{gateway as old, whole};
-use poletop_plan::Revision;
 use poletop_plan::directive::{Content, Directive, SealedDirective};
 use poletop_plan::earlier::{
     all, command, device, key, number, operator_revocation, piece, revocation, state, subject,
 };
 use poletop_plan::schedule::{Booklet, Edition};
+use poletop_plan::{Revision, SealedAssignment};
 use poletop_protocol::directives::Held;
 
 use crate::Saved;
@@ -29,13 +31,20 @@ impl Saved {
 }
 
 fn upgrade(old: old::Saved) -> Option<Saved> {
+    let assignment = old.assignment.map(SealedAssignment::from);
+    let revision = assignment.as_ref().and_then(SealedAssignment::revision).unwrap_or_default();
+    let mut states: Vec<_> = all(old.states, |row| state(row, old.number, revision))?;
+    // Nothing says when these were last declared. If a deploy has voided one wrongly for that, the keepers' copy takes its place.
+    let mut dropped: Vec<_> = all(old.dropped_states, |row| state(row, old.number, Revision(0)))?;
+    let in_use = BTreeSet::from_iter(states.iter().map(|row| (&row.device, &row.name)));
+    dropped.retain(|row| !in_use.contains(&(&row.device, &row.name)));
+    states.extend(dropped);
     Some(Saved {
-        assignment: old.assignment.map(Into::into),
+        assignment,
         revocations: old.revocations.into_iter().map(revocation).collect(),
-        states: all(old.states, state)?,
+        states,
         number: old.number,
         devices: old.devices.into_iter().map(device).collect(),
-        dropped_states: all(old.dropped_states, state)?,
         owed: all(old.owed, debt)?,
         commands: all(old.commands, command)?,
         directives: all(old.directives, directive)?,
@@ -43,7 +52,6 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         silent: old.silent.into_iter().collect(),
         left: all(old.left, debt)?,
         doubted: all(old.doubted, debt)?,
-        departed: Vec::new(),
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
     })
 }

@@ -391,7 +391,7 @@ mod tests {
         fn new() -> Rig {
             Rig {
                 history: History::new(Instant(0), BOOT.into()),
-                devices: Devices::new(Vec::new(), Instant(0)),
+                devices: Devices::new(crate::kept::rows::Rows::new(&[], 0), Instant(0)),
                 now: Instant(0),
             }
         }

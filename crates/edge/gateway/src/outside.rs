@@ -15,8 +15,6 @@ use crate::{Action, Counters, Instant, Saved, Trace};
 
 /// A save that has not been confirmed is asked for again after this long.
 const SAVE_AGAIN: Duration = Duration::from_secs(2);
-/// How long a number waits for another change to be saved with. A state that is busy will have made one by then.
-const LAZY_SAVE: Duration = Duration::from_secs(5);
 
 pub struct Outside {
     pub name: Arc<str>,
@@ -48,8 +46,6 @@ pub struct Disk {
     /// The last edition that the driver was asked to save, and when.
     asked: (u64, Instant),
     synced: u64,
-    /// Since when `saved` has had a number that is in no edition.
-    lazy_since: Option<Instant>,
 }
 
 impl Disk {
@@ -67,18 +63,7 @@ impl Disk {
     /// A change that may be lost, and so holds nothing up while the disk is full.
     pub fn hint(&mut self, change: impl FnOnce(&mut Saved)) {
         change(&mut self.saved);
-        (self.edition, self.lazy_since) = (self.edition + 1, None);
-    }
-
-    /// For a permit that only dates copies. It waits for the next change, so that no jump waits behind it.
-    pub fn raise_number_lazily(&mut self, number: u64, now: Instant) {
-        if self.saved.number < number {
-            (self.saved.number, self.lazy_since) = (number, Some(now));
-        }
-    }
-
-    pub fn catch_up(&mut self) {
-        self.edition += u64::from(self.lazy_since.take().is_some());
+        self.edition += 1;
     }
 
     pub fn edition(&self) -> u64 {
@@ -101,7 +86,7 @@ impl Disk {
 
 impl Outside {
     pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, memory: Memory, is_tracing: bool) -> Outside {
-        let disk = Disk { saved, edition: 0, needed: 0, asked: (0, now), synced: 0, lazy_since: None };
+        let disk = Disk { saved, edition: 0, needed: 0, asked: (0, now), synced: 0 };
         Outside {
             name,
             now,
@@ -131,9 +116,6 @@ impl Outside {
     }
 
     pub fn save_if_due(&mut self) {
-        if self.disk.lazy_since.is_some_and(|since| self.has_come(since + LAZY_SAVE)) {
-            self.disk.catch_up();
-        }
         let disk = &mut self.disk;
         if disk.has_synced(disk.edition) {
             return;

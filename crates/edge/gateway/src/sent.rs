@@ -79,7 +79,7 @@ pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sendin
     }
 }
 
-fn newest_stamp(records: &[SentCommand]) -> u64 {
+pub fn newest_stamp(records: &[SentCommand]) -> u64 {
     records.iter().map(|it| it.stamp).filter(|&stamp| stamp != UNDATED).max().unwrap_or(0)
 }
 
@@ -289,8 +289,8 @@ impl Gateway {
     }
 
     pub(crate) fn record_commands(&mut self) {
-        let Gateway { permits, devices, hosts, is_write_only, out, .. } = self;
-        for (device, output) in permits.witness.hear_hosts(hosts.remembered_stamps(), out) {
+        let Gateway { permits, devices, kept, is_write_only, out, .. } = self;
+        for (device, output) in permits.witness.hear_hosts(kept.last_commands.values().copied(), out) {
             devices.outputs.recall_afresh(&device, &output, out.now);
         }
         for port in

@@ -13,6 +13,7 @@ use crate::edge::Unaddressed;
 pub use crate::edge::{Channel, Note, Span};
 use crate::host::Mirror;
 use crate::link::{Fragment, Lacking};
+use crate::record::{self, RecordTalk};
 
 /// A change that could have made the atoms of some of a gateway's timers false.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,9 +72,9 @@ pub enum Message {
     },
     /// From a gateway, in reply to a call: it has no leaf for it, and is being served under another plan.
     NoSuchDuty(Channel),
-    /// With the receipt to a gateway that has no permit: the newest stamp in the last word of its commands that the sender has seen.
-    LastStamp(u64),
-    /// The same: its last claim, by the sender's disk. That may be old, so it shows which leases have ended, and vouches for no device.
+    /// Between a gateway and a controller that keeps its record.
+    Record(RecordTalk),
+    /// With the receipt to a gateway that has no permit: its last claim, by the sender's disk. That may be old, so it shows which leases have ended, and vouches for no device.
     StoredClaim(Claim),
 
     /// Overrides, between any two nodes.
@@ -170,13 +171,6 @@ pub struct CheckIn {
     pub claim: Option<Claim>,
 }
 
-impl CheckIn {
-    /// Of the commands that it has word of for the keepers.
-    pub fn newest_stamp(&self) -> Option<u64> {
-        self.request.as_ref()?.sent.as_ref()?.commands.iter().map(|command| command.stamp).max()
-    }
-}
-
 /// What a gateway may write to. Its hosts remember this for it, in case it loses its disk while there is no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
@@ -218,6 +212,8 @@ pub struct Receipt {
     pub is_strained: bool,
     /// The last [`CheckIn::claim`] that it has had from any start of the gateway.
     pub claim: Option<Claim>,
+    /// Of the record that it keeps for the gateway.
+    pub record: record::Name,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

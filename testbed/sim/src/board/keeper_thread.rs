@@ -91,7 +91,6 @@ mod tests {
             sent: None,
             search: None,
             kept: None,
-            follows: Vec::new(),
             inventory: None,
         };
         let batch = Vec::from_iter((0..50).map(|gateway| (NodeId(gateway), request.clone())));

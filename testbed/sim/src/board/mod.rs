@@ -97,6 +97,10 @@ impl Signatures for Checksums {
         (checksum == seal(body)).then(|| NodeId::of(""))
     }
 
+    fn gateways_key(&self, text: &[u8], signature: &[u8]) -> Option<poletop_plan::KeyId> {
+        signer(text, signature).map(poletop_plan::KeyId::first_of)
+    }
+
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
         true
     }

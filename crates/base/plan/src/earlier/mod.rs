@@ -8,10 +8,11 @@ use poletop_earlier::format4 as old;
 use poletop_number::Number;
 
 use crate::directive::Subject;
+use crate::kept::{SavedState, Stamp};
 use crate::overrides::{Allowed, Cover, Override, Piece, Reach};
-use crate::permit::{Later, SavedState, SentCommand};
+use crate::permit::{Later, SentCommand};
 use crate::write::{Delivery, Sending};
-use crate::{DeviceName, KeyGeneration, KeyId, NodeId, OperatorRevocation, SignedRevocation};
+use crate::{DeviceName, KeyGeneration, KeyId, NodeId, OperatorRevocation, Revision, SignedRevocation};
 
 pub fn revocation(old::Revocation { name, request, signature, below }: old::Revocation) -> SignedRevocation {
     SignedRevocation { name, request, signature, below: below.map(KeyGeneration) }
@@ -54,9 +55,15 @@ pub fn piece(old: old::Piece) -> Option<Piece> {
     Some(Piece { of: terms(old.of)?.into(), reach })
 }
 
-pub fn state(old: old::State) -> Option<SavedState> {
+/// `permit` is the number by which that release dated it. No deploy up to this revision has dropped its state since it was made.
+pub fn state(old: old::State, permit: u64, revision: Revision) -> Option<SavedState> {
     let columns = all(old.columns, |(name, value)| Some((name.into(), number(value)?)))?;
-    Some(SavedState { device: device(old.device), name: old.name.into(), columns })
+    Some(SavedState {
+        device: device(old.device),
+        name: old.name.into(),
+        columns,
+        stamp: Stamp::of_an_earlier_release(permit, revision),
+    })
 }
 
 pub fn command(old: old::Command) -> Option<SentCommand> {

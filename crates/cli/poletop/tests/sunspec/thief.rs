@@ -152,6 +152,7 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
         is_depot: true,
         is_strained: false,
         claim: None,
+        record: Default::default(),
     });
     let _thief = Thief::start(&rig, Lies { peak: Some(1_200_000), also: vec![receipt], ..Lies::default() });
     rig.wait_for(&["i2"], 40.0, 0.0);

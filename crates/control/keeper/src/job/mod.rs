@@ -356,7 +356,8 @@ impl Job {
         // A slice is the same whenever it is sealed, so it has none that is later than itself.
         let earlier = self.operator_revocations.iter().filter(|(since, _)| *since <= slice.label.revision);
         let operators = Vec::from_iter(earlier.map(|(_, revocation)| revocation));
-        Slice { revocations: content.revoked.clone(), ..slice }.seal_with(&operators, &*self.seal)
+        let (revocations, drops) = (content.revoked.clone(), content.dropped_states.clone());
+        Slice { revocations, drops, ..slice }.seal_with(&operators, &*self.seal)
     }
 }
 

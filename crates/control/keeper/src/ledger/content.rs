@@ -5,9 +5,11 @@ use std::sync::{Arc, OnceLock};
 
 use poletop_compiler::Lineage;
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
+use poletop_plan::kept::Drops;
 use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
+use super::drops::dropped_by;
 use super::{DroppedOutput, Fact, Facts, GridModel, ModelHash, ModelPatch, Recovery, changed_keys, encoded_size};
 use crate::ProgramText;
 use crate::signing_again::NewSignatures;
@@ -32,6 +34,7 @@ pub struct Content {
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
     /// By name. An entry means nothing while the program in force sets that output again.
     pub dropped: BTreeMap<String, Arc<DroppedOutput>>,
+    pub dropped_states: Drops,
     /// As operators have named them. The seats follow.
     pub keepers: Vec<Contact>,
     pub revoked: Vec<SignedRevocation>,
@@ -268,7 +271,14 @@ impl Content {
     }
 
     fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
-        self.add(Deploy::new(revision, program, model));
+        let deploy = Deploy::new(revision, program, model);
+        let replaced = self.deploys.last().filter(|last| last.program != deploy.program);
+        for declaration in replaced.map(|last| dropped_by(&deploy, last)).unwrap_or_default() {
+            self.dropped_states.extend([(declaration, revision)]);
+            // With no lineage, the next plan takes that to every site, even if the state is back by then.
+            self.lineage = Arc::default();
+        }
+        self.add(deploy);
     }
 
     fn add(&mut self, mut deploy: Deploy) {

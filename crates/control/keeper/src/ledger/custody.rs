@@ -9,29 +9,30 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use poletop_language::Number;
-use poletop_plan::permit::{KeptRows, Later, LetGo, SavedState, SentCommand};
+use poletop_plan::kept::{Drops, SavedState, Series};
+use poletop_plan::permit::{Later, LetGo, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{DeviceName, NodeId};
+use poletop_plan::{DeviceName, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::roll_call::RollCall;
-use super::{Content, Edit, drops};
+use super::{Content, Edit, Ledger};
 
 /// A stolen gateway could name any number of outputs, so only a device's latest commands are kept, and none with a longer name.
 const MOST_COMMANDS: usize = 256;
 pub const LONGEST_OUTPUT: usize = 1_024;
 /// Commands and states are kept for this many more devices than the grid model has, in case those are put back.
 const MOST_REMOVED: usize = 1_000;
-/// Of other gateways' devices, in one permit.
-const MOST_FOLLOWED: usize = 100;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
     pub(super) writers: OrdSet<NodeId>,
     pub(super) holds: BTreeMap<DeviceName, Hold>,
-    /// Each device's `kept` rows as its gateways last told of them, with the number of the word that did. See also `drops`.
-    pub(super) states: OrdMap<DeviceName, Vec<(u64, SavedState)>>,
+    /// The latest of each device's `kept` rows that its gateways have told of. Deploys may have voided some since.
+    pub(super) states: OrdMap<DeviceName, Vec<SavedState>>,
+    /// That of the permits which are granted now.
+    pub series: Series,
     /// Those of these devices that no permit has named since their holder let go. Whichever gateway loses one has nothing to let go of.
     pub(super) unclaimed: BTreeSet<DeviceName>,
     /// What each device that cannot be read back was last sent, and the gateway that last spoke of it.
@@ -44,6 +45,8 @@ pub struct Hold {
     pub gateway: Arc<str>,
     /// The permit's number at the deploy's entry. The holder must obey a permit with a higher one.
     pub since: u64,
+    /// That of the deploy, or 0 if it has been lost.
+    pub revision: Revision,
 }
 
 /// A [`LetGo`] as the log has it.
@@ -58,6 +61,22 @@ pub struct HoldersWord {
 impl From<&LetGo> for HoldersWord {
     fn from(word: &LetGo) -> HoldersWord {
         HoldersWord { number: word.number, states: word.states.clone(), signature: Vec::new() }
+    }
+}
+
+impl Ledger {
+    pub(super) fn let_go(&mut self, words: &BTreeMap<NodeId, HoldersWord>, except: &BTreeSet<DeviceName>) {
+        let custody = Arc::make_mut(&mut self.custody);
+        let word_on = |hold: &Hold| words.get(&NodeId::of(&hold.gateway)).filter(|word| word.number > hold.since);
+        let ended = custody.holds.extract_if(.., |device, hold| word_on(hold).is_some() && !except.contains(device));
+        for (device, hold) in Vec::from_iter(ended) {
+            custody.end_hold(device, &hold, &words[&NodeId::of(&hold.gateway)], &self.content.dropped_states);
+        }
+    }
+
+    /// Permits may use numbers again that a lost log has used. Within an era they do not.
+    pub fn begin_a_series(&mut self) {
+        Arc::make_mut(&mut self.custody).series = Series(self.founder.0 as u32);
     }
 }
 
@@ -90,15 +109,8 @@ impl Custody {
         holders
     }
 
-    pub fn states_of(&self, device: &DeviceName) -> &[(u64, SavedState)] {
-        self.states.get(device).map_or(&[], Vec::as_slice)
-    }
-
-    /// All the rows of the first few of these devices that have any with a higher number. Their gateway then asks for the rest.
-    pub fn states_newer_than(&self, known: &[(DeviceName, u64)]) -> Vec<&(u64, SavedState)> {
-        let each = known.iter().map(|(device, number)| (self.states_of(device), number));
-        let newer = each.filter(|(rows, number)| rows.iter().any(|(it, _)| it > number));
-        newer.take(MOST_FOLLOWED).flat_map(|(rows, _)| rows).collect()
+    pub fn states_of(&self, device: &DeviceName, drops: &Drops) -> impl Iterator<Item = &SavedState> {
+        self.states.get(device).into_iter().flatten().filter(|row| !drops.voids(row))
     }
 
     pub fn commands_of(&self, device: &DeviceName) -> &[SentCommand] {
@@ -119,19 +131,15 @@ impl Custody {
         }
     }
 
-    pub fn note_kept(&mut self, words: Vec<KeptRows>) {
-        for KeptRows { number, rows, .. } in words {
-            rows.into_iter().for_each(|row| self.note_row(number, row));
-        }
-    }
-
-    /// In place of any older one of its state.
-    pub(super) fn note_row(&mut self, number: u64, row: SavedState) {
-        let known = self.states.entry(row.device.clone()).or_default();
-        match known.iter_mut().find(|(_, it)| it.name == row.name) {
-            Some(known) if known.0 > number => {}
-            Some(known) => *known = (number, row),
-            None => known.push((number, row)),
+    /// They are from gateways, and so nearer than the copies.
+    pub fn note_rows<'a>(&mut self, rows: impl IntoIterator<Item = &'a SavedState>, drops: &Drops) {
+        for row in rows.into_iter().filter(|row| !drops.voids(row)) {
+            let known = self.states.entry(row.device.clone()).or_default();
+            known.retain(|copy| !drops.voids(copy));
+            match known.iter_mut().find(|copy| copy.name == row.name) {
+                Some(copy) => *copy = row.over(copy, self.series),
+                None => known.push(row.clone()),
+            }
         }
     }
 
@@ -146,11 +154,11 @@ impl Custody {
             return Vec::new();
         }
         let known = self.commands.keys().chain(self.states.keys());
-        let known = known.filter(|it| !self.is_held(it) && **it != drops::of_table(&it.table));
+        let known = known.filter(|it| !self.is_held(it));
         let mut removed = Vec::from_iter(lacking(known.cloned().collect()));
         removed.sort_by_cached_key(|device| {
             let stamp = self.commands_of(device).iter().map(|command| command.stamp).max();
-            (stamp, self.states_of(device).iter().map(|&(number, _)| number).max())
+            (stamp, self.states_of(device, &Drops::default()).map(|row| row.stamp.permit_number()).max())
         });
         removed.truncate(removed.len().saturating_sub(MOST_REMOVED / 2));
         removed
@@ -179,22 +187,27 @@ impl Custody {
         self.unclaimed.retain(|device| !claimed.contains(device));
     }
 
-    pub fn let_go(&mut self, words: &BTreeMap<NodeId, HoldersWord>, except: &BTreeSet<DeviceName>) {
-        self.holds.retain(|device, hold| {
-            let word = words.get(&NodeId::of(&hold.gateway));
-            let Some(word) = word.filter(|it| it.number > hold.since && !except.contains(device)) else {
-                return true;
-            };
-            // Its word of what it has sent came first.
-            let commands = self.commands.get_mut(device).into_iter().flat_map(|(_, commands)| commands);
-            let open = commands.filter(|it| it.later == Later::OnDiskOf(NodeId::of(&hold.gateway)));
-            open.for_each(|command| command.amend(|it| it.later = Later::None));
-            let states = word.states.iter().filter(|state| state.device == *device);
-            let states = Vec::from_iter(states.map(|state| (word.number, state.clone())));
-            self.states.extend((!states.is_empty()).then(|| (device.clone(), states)));
-            self.unclaimed.extend(self.states.contains_key(device).then(|| device.clone()));
-            false
-        });
+    /// The holder has obeyed a permit without the device. Its word of what it has sent came first.
+    fn end_hold(&mut self, device: DeviceName, hold: &Hold, word: &HoldersWord, drops: &Drops) {
+        let commands = self.commands.get_mut(&device).into_iter().flat_map(|(_, commands)| commands);
+        let open = commands.filter(|it| it.later == Later::OnDiskOf(NodeId::of(&hold.gateway)));
+        open.for_each(|command| command.amend(|it| it.later = Later::None));
+        self.note_rows(word.states.iter().filter(|row| row.device == device), drops);
+        if let Some(rows) = self.states.get_mut(&device) {
+            rows.iter_mut().for_each(|row| row.stamp.note_move(hold.revision));
+            self.unclaimed.insert(device);
+        }
+    }
+
+    /// Their holders may not know of it, and whatever they go on to make of the rows must not count.
+    fn release(&mut self, devices: &[String], number: u64) {
+        for (device, hold) in self.holds.extract_if(.., |device, _| devices.contains(&device.to_string())) {
+            for row in self.states.get_mut(&device).into_iter().flatten() {
+                row.stamp.note_move(hold.revision);
+                row.stamp.fence(self.series, number);
+            }
+        }
+        self.roll_call.release(devices);
     }
 
     /// Whether [`Custody::edit`] has anything to do for it.
@@ -205,19 +218,16 @@ impl Custody {
         )
     }
 
-    /// `number` is that of a permit at the edit's entry.
-    pub fn edit(&mut self, edit: &Edit, number: u64, content: &Content) {
+    /// `at` has the number of a permit at the edit's entry, and its revision.
+    pub fn edit(&mut self, edit: &Edit, at: (u64, Revision), content: &Content) {
         match edit {
-            Edit::Moving { taken, .. } => self.hold(taken, number, content),
+            Edit::Moving { taken, .. } => self.hold(taken, at, content),
             Edit::Removing { deploy, taken } => {
-                self.edit(deploy, number, content);
-                self.hold(taken, number, content);
+                self.edit(deploy, at, content);
+                self.hold(taken, at, content);
                 taken.iter().for_each(|(device, _)| self.note_removal(device));
             }
-            Edit::Release(devices) => {
-                self.holds.retain(|device, _| !devices.contains(&device.to_string()));
-                self.roll_call.release(devices);
-            }
+            Edit::Release(devices) => self.release(devices, at.0),
             Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
             Edit::Revoke(revocation) if revocation.revoked().is_some() => self.note_revoked(&revocation.name),
             _ => {}
@@ -238,12 +248,12 @@ impl Custody {
         }
     }
 
-    fn hold(&mut self, taken: &[(DeviceName, Arc<str>)], number: u64, content: &Content) {
+    fn hold(&mut self, taken: &[(DeviceName, Arc<str>)], (since, revision): (u64, Revision), content: &Content) {
         let revoked = BTreeSet::from_iter(content.revoked_names());
         for (device, gateway) in taken.iter().filter(|(device, _)| !self.unclaimed.contains(device)) {
             if self.writers.contains(&NodeId::of(gateway)) {
                 // If it is held already, the gateway that loses it now was never permitted it.
-                self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
+                self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since, revision });
             } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
                 // As when a holder is revoked.
                 self.states.remove(device);

@@ -34,7 +34,8 @@ use imbl::ordmap::DiffItem;
 pub use joining::joined;
 pub use model::{GridModel, ModelHash, ModelPatch};
 pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
-use poletop_plan::permit::{KeptRows, SentCommand};
+use poletop_plan::kept::SavedState;
+use poletop_plan::permit::SentCommand;
 use poletop_plan::{AnyRevocation, Contact, DeviceName, NodeId, OperatorRevocation, Revision};
 pub use recovery::{Past, Recovery, add_operator_revocations};
 pub use roll_call::{Account, RollCallNews};
@@ -147,7 +148,7 @@ pub enum Step {
     /// Brings the roster up to the plan in force.
     Roster(RosterChange),
     /// Their signatures have been checked, and each row is of its gateway's own device.
-    Kept(Vec<KeptRows>),
+    Kept(Vec<SavedState>),
     /// As `LetGo`, but these devices stay held.
     LetGoExcept(BTreeMap<NodeId, HoldersWord>, BTreeSet<DeviceName>),
 }
@@ -294,10 +295,10 @@ impl Ledger {
             Step::Grant { new_writers, claimed } => {
                 Arc::make_mut(&mut self.custody).note_permits(new_writers, &claimed);
             }
-            Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words, &BTreeSet::new()),
-            Step::LetGoExcept(words, awaited) => Arc::make_mut(&mut self.custody).let_go(&words, &awaited),
+            Step::LetGo(words) => self.let_go(&words, &BTreeSet::new()),
+            Step::LetGoExcept(words, awaited) => self.let_go(&words, &awaited),
             Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
-            Step::Kept(words) => Arc::make_mut(&mut self.custody).note_kept(words),
+            Step::Kept(rows) => Arc::make_mut(&mut self.custody).note_rows(&rows, &self.content.dropped_states),
             Step::Forget(devices) => Arc::make_mut(&mut self.custody).forget(&devices),
             Step::Roster(change) => self.roster.apply(change, self.content.planned),
             Step::RollCall(news) => {
@@ -310,7 +311,7 @@ impl Ledger {
     }
 
     fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
-        let (had_a_loss, in_force) = (self.loss.is_some(), self.content.deploys.last().cloned());
+        let had_a_loss = self.loss.is_some();
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
         if changes.iter().any(|change| change.edit.is_deploy()) {
@@ -331,7 +332,6 @@ impl Ledger {
             self.saved.extend(id.map(|id| (id, self.history.len())));
             self.record(record);
         }
-        in_force.inspect(|before| self.note_drops(before));
         let content = Arc::make_mut(&mut self.content);
         content.keepers = keepers;
         lineage.apply(Arc::make_mut(&mut content.lineage));
@@ -361,7 +361,7 @@ impl Ledger {
         let of_devices = if let Edit::Recover(recovery) = &edit { &recovery.deploy } else { &edit };
         if Custody::is_changed_by(of_devices) {
             let number = self.permit_number(self.tip.index);
-            Arc::make_mut(&mut self.custody).edit(of_devices, number, &self.content);
+            Arc::make_mut(&mut self.custody).edit(of_devices, (number, self.revision), &self.content);
         }
         if let Edit::SignAgain(signatures) = &edit {
             sign_those_of_operators(&mut self.operator_revocations, signatures);

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_plan::permit::{SavedState, number_at};
-use poletop_plan::{DeviceName, NodeId, OperatorRevocation, Revision};
+use poletop_plan::kept::Drops;
+use poletop_plan::permit::number_at;
+use poletop_plan::{NodeId, OperatorRevocation, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::content::Deploy;
@@ -98,29 +99,13 @@ impl Ledger {
         self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules, &unknown.collect()));
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
-            let moved = self.rows_moved_since(past);
             self.take_history(&past.records, recovery.revision);
             let custody = Arc::make_mut(&mut self.custody);
-            custody.take_in(past, &moved);
+            custody.take_in(past, &recovery.base.dropped_states);
             // Each of the two may have revoked a gateway that the other still waits for.
             recovery.base.revoked_names().for_each(|name| custody.note_revoked(name));
         }
         self.call_the_roll_after(recovery, had_a_loss);
-    }
-
-    /// If the keepers began with nothing, all their copies are from after the backup, though they have used its permits' numbers
-    /// again. But a row that is at its starts may only have lost its disk, so the numbers decide for those.
-    fn rows_moved_since(&self, past: &Past) -> BTreeSet<(DeviceName, Arc<str>)> {
-        let first = self.lines().next().filter(|first| first.previous == 0);
-        let began_after = first.is_some_and(|first| past.records.iter().any(|it| it.identity() == first.identity()));
-        let Some(program) = began_after.then(|| self.content.program()).flatten() else { return BTreeSet::new() };
-        let has_moved = |row: &&SavedState| {
-            let columns = program.relations.iter().filter(|it| it.name == *row.name).flat_map(|it| &it.columns);
-            let mut starts = columns.filter_map(|it| Some((&*it.name, it.start?)));
-            starts.any(|(name, start)| row.columns.iter().any(|it| *it.0 == *name && it.1 != start))
-        };
-        let rows = self.custody.states.values().flatten().map(|(_, row)| row);
-        rows.filter(has_moved).map(|row| (row.device.clone(), row.declaration())).collect()
     }
 
     fn call_the_roll_after(&mut self, recovery: &Recovery, had_a_loss: bool) {
@@ -162,6 +147,7 @@ impl Content {
         }
         let operators = Vec::from_iter(other.revoked_operators.iter().filter(|it| self.bars(it).is_none()).cloned());
         self.revoked_operators.extend(operators);
+        self.dropped_states.extend(other.dropped_states.iter());
         for (name, output) in &other.dropped {
             self.dropped.entry(name.clone()).or_insert(output.clone());
         }
@@ -176,7 +162,7 @@ impl Content {
 }
 
 impl Custody {
-    fn take_in(&mut self, Past { custody: theirs, is_ahead, .. }: &Past, moved: &BTreeSet<(DeviceName, Arc<str>)>) {
+    fn take_in(&mut self, Past { custody: theirs, is_ahead, .. }: &Past, drops: &Drops) {
         self.writers.extend(theirs.writers.iter().copied());
         if *is_ahead {
             self.holds = theirs.holds.clone();
@@ -185,11 +171,9 @@ impl Custody {
         for (device, hold) in &theirs.holds {
             self.holds.entry(device.clone()).or_insert_with(|| hold.clone());
         }
-        for (number, row) in theirs.states.values().flatten() {
-            if !moved.contains(&(row.device.clone(), row.declaration())) {
-                self.note_row(*number, row.clone());
-            }
-        }
+        // Of two rows that no stamp orders, the keepers' own is the nearer to its gateway.
+        let own = std::mem::replace(&mut self.states, theirs.states.clone());
+        self.note_rows(own.values().flatten(), drops);
         let each = theirs.commands.values().flat_map(|(speaker, sent)| sent.iter().map(|it| (*speaker, it.clone())));
         self.note_sent(each.collect());
     }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use poletop_earlier::keeper::format4 as old;
 use poletop_plan::earlier::{device, node};
-use poletop_plan::{DeviceName, NodeId};
+use poletop_plan::{DeviceName, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use super::{Custody, Hold, Ledger};
@@ -202,6 +202,7 @@ impl Ledger {
 
     /// What an unfinished one has not accounted for is still unknown.
     pub(super) fn call_the_roll_afresh(&mut self, known_to: u64) {
+        self.begin_a_series();
         let roll_call = &mut Arc::make_mut(&mut self.custody).roll_call;
         let new = RollCall { era: Some(self.tip.era), stage: Stage::Calling, known_to, ..RollCall::default() };
         let earlier = std::mem::replace(roll_call, new);
@@ -235,15 +236,12 @@ impl Custody {
         }
     }
 
-    /// A permit that names a held device shows that the hold had ended. Whatever states its holder has are then out of date.
+    /// A permit that names a held device shows that the hold had ended.
     fn note_a_lost_permit(&mut self, device: &DeviceName, gateway: &str, number: u64) {
         match self.holds.get_mut(device).filter(|hold| hold.since < number) {
             // It was moved back, so no earlier permit of another gateway's may free it.
             Some(hold) if *hold.gateway == *gateway => hold.since = number,
-            Some(_) => {
-                self.holds.remove(device);
-                self.states.remove(device);
-            }
+            Some(_) => _ = self.holds.remove(device),
             None => {}
         }
     }
@@ -259,7 +257,7 @@ impl Custody {
         }
         for device in unexpected {
             if is_news && self.roll_call.withholds(&device) {
-                self.holds.insert(device.clone(), Hold { gateway: gateway.clone(), since });
+                self.holds.insert(device.clone(), Hold { gateway: gateway.clone(), since, revision: Revision(0) });
                 self.roll_call.account_for(device);
             }
         }

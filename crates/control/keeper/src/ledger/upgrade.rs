@@ -1,11 +1,13 @@
 //! Makes today's ledger from that of the last earlier format. Mend it when a type of the ledger changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_earlier::keeper::format4 as old;
 use poletop_plan::earlier::{
     all, command, device, node, number, operator_revocation, piece, revocation, state, subject, terms,
 };
+use poletop_plan::kept::{Declaration, Drops, Series};
 use poletop_plan::{Contact, Revision};
 
 use super::content::Deploy;
@@ -22,6 +24,8 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
     let seats = |old: Vec<old::Seat>| old.into_iter().map(seat).collect();
     let refusal = |old::Refusal { id, statement_hash, reason }| Refusal { id, statement_hash, reason };
     let of_an_operator = |(revision, old)| (Revision(revision), operator_revocation(old));
+    let dropped_states = drops(&old.custody).map(|(declaration, _, revision)| (declaration, revision)).collect();
+    let planned = Revision(old.content.planned);
     let mut ledger = Ledger {
         roster: Default::default(),
         tip: Tip { era: old.era, term: old.term, index: old.index },
@@ -30,13 +34,13 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         revision: Revision(old.revision),
         confirmed: Revision(old.confirmed),
         loss: old.loss.map(|(kept, seen)| Loss { kept: Revision(kept), seen: Revision(seen) }),
-        content: Arc::new(content(old.content)?),
+        content: Arc::new(content(old.content, dropped_states)?),
         warned: old.warned,
         history: Vec::new(),
         certificates: Vec::new(),
         saved: old.saved,
         refusals: old.refusals.into_iter().map(refusal).collect(),
-        custody: Arc::new(custody(old.custody)?),
+        custody: Arc::new(custody(old.custody, planned)?),
         operator_revocations: old.operator_revocations.into_iter().map(of_an_operator).collect(),
         permit_offset: old.permit_offset,
         restored_in: old.restored_in,
@@ -52,7 +56,7 @@ fn record(old::Record { revision, previous, unix_s, operator, what, statement, s
     Record { revision, previous, unix_s, operator, what, statement, signature }
 }
 
-fn content(old: old::Content) -> Option<Content> {
+fn content(old: old::Content, dropped_states: Drops) -> Option<Content> {
     let program = |(name, text)| Arc::new(ProgramText { name, text });
     let deploy = |old: old::Deploy| {
         let mut deploy = Deploy::new(Revision(old.revision), program(old.program), old.model);
@@ -70,6 +74,7 @@ fn content(old: old::Content) -> Option<Content> {
         facts: old.facts.all.into_iter().map(fact).collect(),
         shadow: old.shadow.map(|(revision, text)| (Revision(revision), program(text))),
         dropped: all(old.dropped, |(name, output)| Some((name, Arc::new(dropped(output)?))))?,
+        dropped_states,
         keepers: old.keepers.into_iter().map(contact).collect(),
         revoked: old.revoked.into_iter().map(revocation).collect(),
         revoked_operators: old.revoked_operators,
@@ -86,14 +91,33 @@ fn dropped(old::DroppedOutput { name, table, columns, since, devices }: old::Dro
     Some(DroppedOutput { name, table, columns, since: Revision(since), devices })
 }
 
-fn custody(old: old::Custody) -> Option<Custody> {
-    let hold = |(name, (gateway, since)): (_, (String, _))| (device(name), Hold { gateway: gateway.into(), since });
-    let handed_over = |(number, row)| Some((number, state(row)?));
+/// Each with the permit's number and the revision of its deploy. It was stored as a row of a device with no id, named `name(columns)`.
+fn drops(old: &old::Custody) -> impl Iterator<Item = (Declaration, u64, Revision)> {
+    let rows = old.states.iter().filter(|((_, id), _)| id.is_empty()).flat_map(|(_, rows)| rows);
+    rows.filter_map(|(number, row)| {
+        let (name, columns) = row.name.strip_suffix(')')?.split_once('(')?;
+        let revision = Revision(row.columns.last()?.1.try_into().ok()?);
+        Some((Declaration::of(&row.device.0, name, columns.split(',')), *number, revision))
+    })
+}
+
+fn custody(mut old: old::Custody, planned: Revision) -> Option<Custody> {
+    let hold = |(name, (gateway, since)): (_, (String, _))| {
+        (device(name), Hold { gateway: gateway.into(), since, revision: Revision(0) })
+    };
+    let dropped_at = BTreeMap::from_iter(drops(&old).map(|(declaration, number, _)| (declaration, number)));
+    let copies = |(name, rows)| {
+        let mut rows: Vec<_> = all(rows, |(number, row)| state(row, number, planned))?;
+        rows.retain(|row| dropped_at.get(&row.declaration()).is_none_or(|&it| it <= row.stamp.permit_number()));
+        Some((device(name), rows))
+    };
+    old.states.retain(|(_, id), _| !id.is_empty());
     Some(Custody {
         roll_call: old.roll_call.into(),
         writers: old.writers.into_iter().map(node).collect(),
         holds: old.holds.into_iter().map(hold).collect(),
-        states: all(old.states, |(name, states)| Some((device(name), all::<_, _, Vec<_>>(states, handed_over)?)))?,
+        states: all(old.states, copies)?,
+        series: Series::default(),
         unclaimed: old.unclaimed.into_iter().map(device).collect(),
         commands: all(old.commands, |(name, (speaker, sent))| {
             Some((device(name), (node(speaker), all(sent, command)?)))

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
+use poletop_plan::kept::{SavedState, Stamp, Writer};
 use poletop_plan::permit::{
-    ForGateways, Holding, Inventory, KeptRows, Later, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand,
-    SentCommands, VERSIONS_IN_A_PERMIT,
+    ForGateways, Holding, Inventory, KeptRows, Later, LetGo, Permit, PermitRequest, Search, SentCommand, SentCommands,
+    VERSIONS_IN_A_PERMIT,
 };
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
@@ -85,16 +86,7 @@ impl Cluster {
 }
 
 pub fn at_a_start() -> PermitRequest {
-    PermitRequest {
-        nonce: 0,
-        terms: None,
-        let_go: None,
-        sent: None,
-        kept: None,
-        follows: Vec::new(),
-        inventory: None,
-        search: None,
-    }
+    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, kept: None, inventory: None, search: None }
 }
 
 pub fn move_to(gateway: &str) -> Change {
@@ -286,7 +278,22 @@ fn a_gateway_that_is_revoked_holds_nothing_and_is_granted_nothing() {
 
 fn state(id: &str) -> SavedState {
     let device = DeviceName { table: "inverter".into(), id: id.into() };
-    SavedState { device, name: "latch".into(), columns: vec![("x".into(), Number::ONE)] }
+    let (columns, stamp) = (vec![("x".into(), Number::ONE)], Stamp::unset(Revision(1)));
+    SavedState { device, name: "latch".into(), columns, stamp }
+}
+
+/// The row after a gateway with this permit has set it.
+fn set(mut row: SavedState, x: Number, permit: &Permit) -> SavedState {
+    row.stamp.advance(Writer { start: 0, permit: Some((permit.series, permit.number)) }, permit.revision);
+    SavedState { columns: vec![("x".into(), x)], ..row }
+}
+
+fn latches(permit: Permit) -> Vec<(String, Number)> {
+    permit.states.iter().map(|row| (row.device.id.to_string(), row.columns[0].1)).collect()
+}
+
+fn latch_at(x: Number) -> Vec<(String, Number)> {
+    vec![("f1i1".into(), x)]
 }
 
 #[test]
@@ -317,7 +324,7 @@ fn a_gateway_that_was_never_permitted_a_device_with_kept_states_does_not_hold_it
         assert!(!is_permitted || cluster.may_write(NEW));
         cluster.save(Change::rollback(None));
         assert_eq!(cluster.holders().len(), usize::from(is_permitted));
-        assert_eq!(cluster.permit(OLD).states, Vec::from_iter((!is_permitted).then(|| (number, state("f1i1")))));
+        assert_eq!(latches(cluster.permit(OLD)), latch_at(Number::ONE)[..usize::from(!is_permitted)]);
     }
 }
 
@@ -329,45 +336,36 @@ fn kept_states_go_from_the_holder_to_the_next_gateway() {
     let number = cluster.permit(OLD).number;
     let let_go = Some(LetGo { number, states, signature: OLD.into(), ..LetGo::default() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
-    assert_eq!(
-        (cluster.permit(NEW).states, cluster.permit("bus/f1b7").states),
-        (vec![(number, state("f1i1"))], vec![])
-    );
+    assert_eq!((latches(cluster.permit(NEW)), cluster.permit("bus/f1b7").states), (latch_at(Number::ONE), vec![]));
 }
 
 #[test]
-fn only_a_devices_own_gateway_changes_the_copy_of_its_rows_and_only_by_a_newer_word() {
+fn only_a_devices_own_gateway_changes_the_copy_of_its_rows_and_only_by_a_later_one() {
     let (mut cluster, _) = moved();
-    let handed_over = cluster.permit(OLD).number;
-    let let_go =
-        Some(LetGo { number: handed_over, states: vec![state("f1i1")], signature: OLD.into(), ..LetGo::default() });
+    let [first, last] = [(); 2].map(|()| cluster.permit(OLD));
+    let states = vec![set(state("f1i1"), Number::ONE, &last)];
+    let let_go = Some(LetGo { number: last.number, states, signature: OLD.into(), ..LetGo::default() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
-    let (number, reset) = (cluster.permit(NEW).number, SavedState { columns: Vec::new(), ..state("f1i1") });
-    for (gateway, signer, number) in
-        [(OLD, OLD, number), (NEW, OLD, number), (NEW, NEW, handed_over), (NEW, NEW, number * 2)]
-    {
-        cluster.ask(gateway, telling_of(reset.clone(), number, signer));
-        assert_eq!(
-            cluster.permit(NEW).states,
-            [(handed_over, state("f1i1"))],
-            "after the word of {signer} for {gateway}"
-        );
+    let new = cluster.permit(NEW);
+    let reset = |permit| set(state("f1i1"), Number::ZERO, permit);
+    for (gateway, signer, permit) in [(OLD, OLD, &new), (NEW, OLD, &new), (NEW, NEW, &first)] {
+        cluster.ask(gateway, telling_of(reset(permit), signer));
+        assert_eq!(latches(cluster.permit(NEW)), latch_at(Number::ONE), "after the word of {signer} for {gateway}");
     }
-    cluster.ask(NEW, telling_of(reset.clone(), number, NEW));
-    assert_eq!(cluster.permit(NEW).states, [(number, reset.clone())]);
-
-    let terms = Some(cluster.permit(OLD).terms.digest());
-    let following = |known| PermitRequest { terms, follows: vec![(reset.device.clone(), known)], ..at_a_start() };
-    assert_eq!(cluster.ask(OLD, following(handed_over)).unwrap().states, [(number, reset.clone())]);
-    assert_eq!(cluster.ask(OLD, following(number)), None);
+    // A thief's row that claims a permit far ahead does not keep later ones out.
+    cluster.ask(NEW, telling_of(reset(&Permit { number: u64::MAX, ..new.clone() }), NEW));
+    let copy = cluster.permit(NEW).states.remove(0);
+    assert_eq!(copy.columns[0].1, Number::ZERO);
+    cluster.ask(NEW, telling_of(set(copy, Number::ONE, &new), NEW));
+    assert_eq!(latches(cluster.permit(NEW)), latch_at(Number::ONE));
 }
 
-fn telling_of(row: SavedState, number: u64, signer: &str) -> PermitRequest {
-    PermitRequest { kept: Some(KeptRows { number, rows: vec![row], signature: signer.into() }.into()), ..at_a_start() }
+fn telling_of(row: SavedState, signer: &str) -> PermitRequest {
+    PermitRequest { kept: Some(KeptRows { rows: vec![row], signature: signer.into() }.into()), ..at_a_start() }
 }
 
 #[test]
-fn a_copy_from_before_its_state_was_dropped_says_so_though_it_is_declared_again_or_told_late() {
+fn a_copy_from_before_its_state_was_dropped_is_void_though_it_is_declared_again_or_told_late() {
     let latch =
         "state latch(inverter; x: 0..1 starts 0) at inverter kept.\nnext latch(I, 1) if power(I, P, _), P > 9.\n";
     let declaring = |state: &str| deploy("latch.rules", &format!("{CURTAIL}{state}"));
@@ -380,25 +378,32 @@ fn a_copy_from_before_its_state_was_dropped_says_so_though_it_is_declared_again_
     for (between, is_dropped) in others {
         let mut cluster = Cluster::of(3);
         cluster.save(declaring(latch));
-        let [first, late] = [(); 2].map(|()| cluster.permit(OLD).number);
-        cluster.ask(OLD, telling_of(state("f1i1"), first, OLD));
+        let [first, late] = [(); 2].map(|()| set(state("f1i1"), Number::ONE, &cluster.permit(OLD)));
+        cluster.ask(OLD, telling_of(first, OLD));
         cluster.save(declaring(between));
         cluster.save(declaring(latch));
-        let Permit { number, states, .. } = cluster.ask(OLD, telling_of(state("f1i1"), late, OLD)).unwrap();
-        assert_eq!((states[0].0 > late, states[0].1.dropped_at()), (is_dropped, is_dropped.then_some(Revision(3))));
-        let permit = cluster.ask(OLD, telling_of(state("f1i1"), number, OLD)).unwrap();
-        assert_eq!(permit.states, [(number, state("f1i1"))]);
+        let permit = cluster.ask(OLD, telling_of(late, OLD)).unwrap();
+        assert_eq!(permit.states.is_empty(), is_dropped);
+        let since = set(state("f1i1"), Number::ONE, &permit);
+        assert_eq!(cluster.ask(OLD, telling_of(since.clone(), OLD)).unwrap().states, [since]);
     }
 }
 
 #[test]
-fn a_released_device_comes_with_the_copy_of_its_rows() {
+fn a_released_device_comes_with_the_copy_of_its_rows_whatever_its_holder_goes_on_to_make_of_them() {
     let mut cluster = Cluster::of(3);
-    let number = cluster.permit(OLD).number;
-    cluster.ask(OLD, telling_of(state("f1i1"), number, OLD));
+    let old = cluster.permit(OLD);
+    let told = set(state("f1i1"), Number::ONE, &old);
+    cluster.ask(OLD, telling_of(told.clone(), OLD));
     cluster.save(move_to(NEW));
     cluster.save(Change::Release { devices: vec!["inverter/f1i1".into()] });
-    assert_eq!(cluster.permit(NEW).states, [(number, state("f1i1"))]);
+    let new = cluster.permit(NEW);
+    assert_eq!(latches(new.clone()), latch_at(Number::ONE));
+    let mut with_no_permit = told.clone();
+    with_no_permit.stamp.advance(Writer { start: 1, permit: None }, old.revision);
+    for mut later in [set(told, Number::ZERO, &old), with_no_permit] {
+        assert!(later.merge(&new.states[0], Some(new.series)));
+    }
 }
 
 #[test]

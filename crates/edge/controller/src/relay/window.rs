@@ -96,7 +96,6 @@ mod tests {
             let_go: None,
             sent: None,
             kept: None,
-            follows: Vec::new(),
             inventory: None,
             search: None,
         };

@@ -45,6 +45,7 @@ fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
         label: Label { site, revision: Revision(revision), hosts: vec![id("pole")], depots: vec![id("depot")] },
         parts: Vec::new(),
         neighbours: Default::default(),
+        drops: Default::default(),
         keeps: vec![site],
         keepers: Vec::new(),
         revocations: revocations.to_vec(),

@@ -145,6 +145,7 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         is_depot: true,
         is_strained: false,
         claim: None,
+        record: Default::default(),
     }));
     eventually("all are counted", || rig.totals().controller.forged == 3);
     assert_eq!((rig.totals().controller.malformed, rig.totals().revision), (0, 0));

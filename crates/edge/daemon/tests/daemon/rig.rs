@@ -287,6 +287,7 @@ impl Caller {
             label: Label { site, revision: Revision(revision), hosts: vec![node_id()], depots: Vec::new() },
             parts: Vec::new(),
             neighbours: Default::default(),
+            drops: Default::default(),
             keeps: vec![site],
             keepers: Vec::new(),
             revocations: revoked.to_vec(),

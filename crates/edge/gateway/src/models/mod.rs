@@ -5,6 +5,7 @@
 
 mod answers;
 mod permits;
+mod rows;
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
@@ -107,7 +108,7 @@ where
         + Sync
         + 'static,
 {
-    let checker = model.checker().threads(2).spawn_bfs().join();
+    let checker = model.checker().threads(2).finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }

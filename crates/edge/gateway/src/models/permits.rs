@@ -128,6 +128,7 @@ impl Story {
             hosts: Vec::new(),
             duties,
             revocations: Default::default(),
+            drops: Default::default(),
         })
     }
 
@@ -170,6 +171,7 @@ impl Story {
                 gateway,
                 nonce,
                 number,
+                series: Default::default(),
                 revision,
                 terms,
                 standing: poletop_plan::permit::Standing::Assigned,

@@ -80,6 +80,7 @@ fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
                 is_depot: true,
                 is_strained: false,
                 claim: None,
+                record: Default::default(),
             }),
         );
         rig.wait(TICK);
@@ -251,6 +252,7 @@ fn dismiss(rig: &mut Rig, sealer: &'static str, revision: u64) {
     let (gateway, nonce, terms) = (id(GATEWAY), rig.keepers.request.as_ref().unwrap().nonce, Default::default());
     let (revision, hosts) = (Revision(revision), Vec::new());
     let permit = Permit {
+        series: Default::default(),
         states: Vec::new(),
         commands: Vec::new(),
         gateway,

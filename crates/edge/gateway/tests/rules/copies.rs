@@ -1,13 +1,15 @@
-//! The keepers' copies of `kept` rows.
+//! The hosts' and the keepers' copies of `kept` rows.
 
 use poletop_gateway::Saved;
 use poletop_number::Number;
-use poletop_plan::permit::{SavedState, number_at};
+use poletop_plan::kept::{SavedState, Series};
 use poletop_plan::{Command, Input, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 
-use crate::host::{Plan, device, input, leased, output};
+use poletop_protocol::Message;
+
+use crate::host::{GATEWAY, Plan, device, id, input, leased, output, retiring_the_first_key_of};
 use crate::moves::{handed_over, take_the_device};
-use crate::rig::{Rig, START, ms};
+use crate::rig::{Answer, Rig, START, ms};
 
 /// The states `latch` and `busy`, each with this one column.
 fn declaring(revision: u64, column: &str, start: f64) -> Plan {
@@ -42,9 +44,15 @@ fn tripped() -> Rig {
     rig
 }
 
-fn start_with(rig: &mut Rig, disk: Saved) {
+fn restart(rig: &mut Rig, disk: Saved) {
     rig.restart(disk);
     rig.wait(START);
+}
+
+/// Only the keepers then have copies.
+fn start_with(rig: &mut Rig, disk: Saved) {
+    rig.wipe_the_hosts_records();
+    restart(rig, disk);
 }
 
 fn rows_at_a_move(rig: &mut Rig) -> Vec<SavedState> {
@@ -56,17 +64,17 @@ fn rows_at_a_move(rig: &mut Rig) -> Vec<SavedState> {
 
 /// The gateway has not been told of it.
 fn save(rig: &mut Rig, plan: Plan) {
-    rig.keepers.revision = plan.revision;
+    (rig.keepers.revision, rig.keepers.drops) = (plan.revision, plan.drops.clone());
     rig.hosts.iter_mut().for_each(|host| host.plan = plan.clone());
 }
 
-/// Revision 2 drops the states, and 3 declares them again.
+/// Revision 2 has dropped the states.
+fn after_the_drop(plan: Plan) -> Plan {
+    plan.after_a_drop(2, "latch", &["x"]).after_a_drop(2, "busy", &["x"])
+}
+
 fn drop_and_declare_again(rig: &mut Rig) {
-    rig.keepers.index += 1;
-    for (number, row) in &mut rig.keepers.states {
-        (*number, *row) = (number_at(rig.keepers.index), row.clone().with_a_drop_at(Revision(2)));
-    }
-    save(rig, declaring(3, "x", 0.0));
+    save(rig, after_the_drop(declaring(3, "x", 0.0)));
 }
 
 #[test]
@@ -157,10 +165,11 @@ fn a_holder_hands_on_a_newer_copy_whatever_its_old_disk_declares() {
     let image = rig.disk.clone();
     rig.deploy(declaring(2, "x", 0.0));
     command(&mut rig, next(1.0), Command::Hold);
-    let copy = rig.keepers.states.iter().find(|(_, row)| *row.name == *"latch").unwrap().1.clone();
+    let copy = rig.keepers.states.iter().find(|row| *row.name == *"latch").unwrap().clone();
     assert_eq!(copy.columns, [("x".into(), Number::ONE)]);
     rig.hosts.iter_mut().for_each(|host| host.is_assigned = false);
     rig.keepers.has_leader = false;
+    rig.wipe_the_hosts_records();
     rig.restart(image);
     rig.keepers.has_leader = true;
     assert!(rows_at_a_move(&mut rig).contains(&copy));
@@ -180,17 +189,17 @@ fn a_state_starts_afresh_at_a_gateway_that_was_down_while_it_was_dropped_and_dec
 }
 
 #[test]
-fn a_holder_that_has_missed_a_drop_does_not_hand_the_old_row_over() {
+fn a_holder_that_has_missed_a_drop_hands_over_no_row_that_counts() {
     for is_assigned in [false, true] {
         let mut rig = tripped();
         drop_and_declare_again(&mut rig);
-        save(&mut rig, Plan::new(4, []));
+        save(&mut rig, after_the_drop(Plan::new(4, [])));
         rig.hosts.iter_mut().for_each(|host| host.is_assigned = is_assigned);
         rig.keepers.has_leader = false;
         rig.restart(rig.disk.clone());
         rig.wait(START);
         rig.keepers.has_leader = true;
-        assert!(rows_at_a_move(&mut rig).iter().all(|row| row.columns.is_empty()));
+        assert!(rows_at_a_move(&mut rig).iter().all(|row| rig.keepers.drops.voids(row)));
     }
 }
 
@@ -200,7 +209,8 @@ fn a_running_gateway_that_skips_a_drop_starts_afresh_but_loses_no_trip_since() {
         let mut rig = tripped();
         rig.keepers.has_leader = false;
         drop_and_declare_again(&mut rig);
-        rig.deploy(declaring(3, "x", 0.0));
+        rig.deploy(after_the_drop(declaring(3, "x", 0.0)));
+        assert_eq!(latch(&rig), Some(0.0));
         (0..10).for_each(|_| command(&mut rig, since.clone(), Command::Hold));
         rig.keepers.has_leader = true;
         rig.wait(START);
@@ -212,9 +222,9 @@ fn a_running_gateway_that_skips_a_drop_starts_afresh_but_loses_no_trip_since() {
 fn a_drop_that_the_gateway_has_seen_does_not_end_the_row_that_came_after_it() {
     let mut rig = tripped();
     rig.keepers.has_leader = false;
-    rig.deploy(declaring(2, "between", 0.0));
+    rig.deploy(after_the_drop(declaring(2, "between", 0.0)));
     drop_and_declare_again(&mut rig);
-    rig.deploy(declaring(3, "x", 0.0));
+    rig.deploy(after_the_drop(declaring(3, "x", 0.0)));
     // The plan in between has its turn first.
     (0..10).for_each(|_| command(&mut rig, next(2.0), Command::Hold));
     assert_eq!(latch(&rig), Some(2.0));
@@ -269,8 +279,7 @@ fn a_start_whose_rows_are_as_their_copies_asks_nothing_more_while_others_may_nee
 }
 
 #[test]
-#[should_panic(expected = "the dropped state's row")]
-fn known_issue_a_dropped_state_starts_afresh_at_a_gateway_that_restarts_twice_with_no_leader() {
+fn a_dropped_state_starts_afresh_at_a_gateway_that_restarts_twice_with_no_leader() {
     let mut rig = tripped();
     drop_and_declare_again(&mut rig);
     for has_leader in [false, true] {
@@ -282,8 +291,7 @@ fn known_issue_a_dropped_state_starts_afresh_at_a_gateway_that_restarts_twice_wi
 }
 
 #[test]
-#[should_panic(expected = "the copy has undone")]
-fn known_issue_a_trip_on_an_empty_disk_outlasts_a_restart_with_no_leader() {
+fn a_trip_on_an_empty_disk_outlasts_a_restart_with_no_leader() {
     let mut rig = Rig::new(declaring(1, "x", 0.0));
     rig.keepers.has_leader = false;
     start_with(&mut rig, Saved::default());
@@ -296,10 +304,166 @@ fn known_issue_a_trip_on_an_empty_disk_outlasts_a_restart_with_no_leader() {
 }
 
 #[test]
-#[should_panic(expected = "it had no copy")]
-fn known_issue_a_busy_row_has_a_copy_of_its_last_jump_at_once() {
+fn a_busy_row_has_a_copy_of_its_last_jump_at_once() {
     let mut rig = Rig::new(declaring(1, "x", 0.0));
     (0..=100).for_each(|count| command(&mut rig, next(count.into()), Command::Hold));
-    start_with(&mut rig, Saved::default());
+    restart(&mut rig, Saved::default());
     assert_eq!(latch(&rig), Some(100.0), "it had no copy");
+}
+
+#[test]
+fn a_jump_is_reported_only_once_a_host_has_it() {
+    let mut rig = tripped();
+    rig.hosts.iter_mut().for_each(|host| host.keeps_a_record = false);
+    command(&mut rig, next(2.0), Command::Hold);
+    assert_eq!(latch(&rig), Some(1.0));
+    command(&mut rig, next(2.0), Command::Hold);
+    assert_eq!(latch(&rig), None);
+    rig.hosts[2].keeps_a_record = true;
+    rig.wait(ms(3_000));
+    assert_eq!(latch(&rig), Some(2.0));
+}
+
+#[test]
+fn an_old_or_empty_disk_reports_no_row_before_it_has_heard_the_one_host_that_had_the_last_jump() {
+    for is_empty in [false, true] {
+        let mut rig = tripped();
+        let disk = if is_empty { Saved::default() } else { rig.disk.clone() };
+        rig.keepers.has_leader = false;
+        rig.hosts.iter_mut().for_each(|host| host.keeps_a_record = host.name == "third");
+        command(&mut rig, next(2.0), Command::Hold);
+        rig.hosts.iter_mut().for_each(|host| host.keeps_a_record = host.name != "third");
+        rig.keepers.has_leader = true;
+        rig.restart(disk);
+        rig.wait(ms(700));
+        assert_eq!(latch(&rig), None);
+        rig.hosts[2].keeps_a_record = true;
+        rig.wait(START);
+        assert_eq!(latch(&rig), Some(2.0));
+    }
+}
+
+#[test]
+fn a_dead_host_holds_a_start_up_for_a_second_and_is_not_overwritten_unread_when_it_returns() {
+    let mut rig = tripped();
+    rig.keepers.has_leader = false;
+    rig.reach_only(&[0]);
+    command(&mut rig, next(2.0), Command::Hold);
+    rig.reach_only(&[1, 2]);
+    rig.keepers.has_leader = true;
+    rig.restart(Saved::default());
+    rig.wait(ms(1_100));
+    assert_eq!(latch(&rig), Some(1.0));
+    rig.reach_only(&[0, 1, 2]);
+    rig.wait(ms(25_000));
+    assert_eq!(latch(&rig), Some(2.0));
+}
+
+#[test]
+fn a_trip_with_no_leader_outlasts_two_lost_disks() {
+    let mut rig = Rig::new(declaring(1, "x", 0.0));
+    command(&mut rig, next(2.0), Command::Hold);
+    rig.keepers.has_leader = false;
+    start_with(&mut rig, Saved::default());
+    (0..10).for_each(|_| command(&mut rig, next(1.0), Command::Hold));
+    rig.keepers.has_leader = true;
+    restart(&mut rig, Saved::default());
+    assert_eq!(latch(&rig), Some(1.0));
+}
+
+#[test]
+fn hosts_that_restart_are_given_the_record_again() {
+    let mut rig = tripped();
+    rig.keepers.has_leader = false;
+    command(&mut rig, next(2.0), Command::Hold);
+    rig.wipe_the_hosts_records();
+    rig.wait(ms(21_000));
+    rig.keepers.has_leader = true;
+    restart(&mut rig, Saved::default());
+    assert_eq!(latch(&rig), Some(2.0));
+}
+
+#[test]
+fn a_record_counts_under_an_earlier_key_but_not_under_a_retired_one_or_anothers() {
+    for (signer, is_retired, expected) in [(GATEWAY, false, 2.0), (GATEWAY, true, 1.0), ("bus/other", false, 1.0)] {
+        let mut rig = tripped();
+        rig.key = signer;
+        restart(&mut rig, Saved::default());
+        rig.keepers.has_leader = false;
+        (0..3).for_each(|_| command(&mut rig, next(2.0), Command::Hold));
+        assert_eq!(latch(&rig), Some(2.0));
+        if is_retired {
+            let revocations = vec![retiring_the_first_key_of(GATEWAY)];
+            save(&mut rig, Plan { revocations, ..declaring(Revision::first_of(1).0, "x", 0.0) });
+        }
+        (rig.key, rig.keepers.has_leader) = ("bus/b+", true);
+        restart(&mut rig, Saved::default());
+        assert_eq!(latch(&rig), Some(expected));
+    }
+}
+
+#[test]
+fn a_late_restore_gives_the_backups_row_only_to_a_state_that_nothing_has_set() {
+    for (commands, expected) in [(&[][..], 1.0), (&[0.0], 0.0), (&[1.0, 0.0], 0.0)] {
+        let mut rig = tripped();
+        let backup = std::mem::take(&mut rig.keepers.states);
+        (rig.keepers.series, rig.keepers.index) = (Series(2), 0);
+        rig.writes.clear();
+        start_with(&mut rig, Saved::default());
+        commands.iter().for_each(|&row| command(&mut rig, next(row), Command::Hold));
+        (rig.keepers.series, rig.keepers.index, rig.keepers.states) = (Series(3), 1_000, backup);
+        rig.say(0, Message::Summons(vec![id(GATEWAY)]));
+        rig.wait(START);
+        assert_eq!(latch(&rig), Some(expected));
+    }
+}
+
+#[test]
+fn an_old_assignment_does_not_cut_a_newer_row_down() {
+    let mut narrow = declaring(1, "x", 0.0);
+    let OutputKind::State(spec) = &mut narrow.outputs[0].kind else { unreachable!() };
+    std::sync::Arc::make_mut(spec).columns[0].high = Number::ONE;
+    let mut rig = Rig::new(narrow);
+    let image = rig.disk.clone();
+    rig.deploy(declaring(2, "x", 0.0));
+    (0..10).for_each(|_| command(&mut rig, next(7.0), Command::Hold));
+    rig.hosts.iter_mut().for_each(|host| host.is_assigned = false);
+    restart(&mut rig, image);
+    assert_eq!(latch(&rig), None);
+    rig.hosts.iter_mut().for_each(|host| host.is_assigned = true);
+    rig.wait(START);
+    assert_eq!(latch(&rig), Some(7.0));
+}
+
+#[test]
+fn a_jump_costs_each_host_one_short_patch_however_many_rows_there_are() {
+    let mut plan = declaring(1, "x", 0.0);
+    let kind = plan.outputs[0].kind.clone();
+    plan.outputs.extend((0..200).map(|at| output(&format!("s{at}"), kind.clone())));
+    let mut rig = Rig::new(plan);
+    for count in 1..=50 {
+        rig.hosts[0].record_bytes.clear();
+        rig.wait(ms(200));
+        let others = (0..200).map(|_| next(1.0));
+        let commands = [next(count.into()), Command::Hold, Command::Failsafe].into_iter().chain(others).collect();
+        rig.answer(0, Answer { commands, ..Answer::default() });
+        assert_eq!(latch(&rig), Some(count.into()));
+        // The rig's signature is 27 bytes shorter than a real one.
+        assert!(count == 1 || matches!(rig.hosts[0].record_bytes[..], [..=100]), "{:?}", rig.hosts[0].record_bytes);
+    }
+}
+
+/// All that is left is just as if the disk's jump had been the later.
+#[test]
+fn known_issue_a_disk_that_is_put_back_undoes_no_jump_of_an_empty_one_whose_hosts_had_restarted() {
+    let mut rig = Rig::new(declaring(1, "x", 0.0));
+    rig.keepers.has_leader = false;
+    command(&mut rig, next(1.0), Command::Hold);
+    let set_aside = rig.disk.clone();
+    start_with(&mut rig, Saved::default());
+    (0..10).for_each(|_| command(&mut rig, next(2.0), Command::Hold));
+    assert_eq!(latch(&rig), Some(2.0));
+    rig.keepers.has_leader = true;
+    restart(&mut rig, set_aside);
+    poletop_known::Issue { measure: "jumps that are undone", right: 0.0, worst: 1.0 }.is(2.0 - latch(&rig).unwrap());
 }

@@ -5,17 +5,19 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, DirectiveId};
-use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
+use poletop_plan::kept::{Declaration, Drops, SavedState, Series};
+use poletop_plan::permit::{Permit, PermitRequest, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
-    Assignments, Contact, DeviceName, Input, KeyGeneration, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName,
-    Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
+    Assignments, Contact, DeviceName, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind, Part,
+    PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{Channel, Claim, Message, Note, Receipt};
+use poletop_protocol::message::{Channel, Claim, Message, Note, Receipt, encode};
+use poletop_protocol::record;
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -70,6 +72,11 @@ impl Signatures for Seals {
         KeyGeneration(if seal.ends_with(b"+") { 2 } else { 1 })
     }
 
+    fn gateways_key(&self, text: &[u8], signature: &[u8]) -> Option<KeyId> {
+        let name = str::from_utf8(signature.strip_prefix(blake3::hash(text).as_bytes())?).ok()?;
+        Some(KeyId { holder: id(name.trim_end_matches('+')), generation: self.generation_in(signature) })
+    }
+
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
         statement.as_bytes() == signature
     }
@@ -101,12 +108,20 @@ pub struct Plan {
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     pub revocations: Vec<SignedRevocation>,
+    pub drops: Drops,
 }
 
 impl Plan {
     pub fn new(revision: u64, outputs: impl Into<Vec<Output>>) -> Plan {
         let (hosts, inputs, outputs, revocations) = (HOSTS.into(), Vec::new(), outputs.into(), Vec::new());
-        Plan { revision, gateway: GATEWAY, sealer: "keeper", hosts, address: "", inputs, outputs, revocations }
+        let drops = Drops::default();
+        Plan { revision, gateway: GATEWAY, sealer: "keeper", hosts, address: "", inputs, outputs, revocations, drops }
+    }
+
+    /// The deploy with that revision has dropped the `kept` state with this name and these columns.
+    pub fn after_a_drop(mut self, revision: u64, name: &str, columns: &[&str]) -> Plan {
+        self.drops.extend([(Declaration::of(&device().table, name, columns.iter().copied()), Revision(revision))]);
+        self
     }
 
     pub fn sealed(&self) -> SealedAssignment {
@@ -125,7 +140,8 @@ impl Plan {
             self.hosts.iter().map(|name| (id(name), Contact { address: self.address.into(), ..contact(name) })).unzip();
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
         let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
-        let slice = Slice { label, parts: vec![Arc::new(part)], neighbours, keeps, keepers, revocations, contacts };
+        let (parts, drops) = (vec![Arc::new(part)], self.drops.clone());
+        let slice = Slice { label, parts, neighbours, keeps, keepers, revocations, drops, contacts };
         let sealed = slice.seal(seal_of(self.sealer));
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
     }
@@ -148,7 +164,9 @@ pub struct Keepers {
     /// What permits say of its slice.
     pub is_assigned: bool,
     pub hosts: Vec<Contact>,
-    pub states: Vec<(u64, SavedState)>,
+    pub series: Series,
+    pub drops: Drops,
+    pub states: Vec<SavedState>,
     pub commands: Vec<SentCommand>,
     pub directives: Vec<DirectiveId>,
     /// The pieces that they have been told of in any request that drew a permit.
@@ -170,6 +188,8 @@ impl Keepers {
             index: 0,
             revision,
             terms,
+            series: Series(1),
+            drops: Drops::default(),
             states: Vec::new(),
             commands: Vec::new(),
             directives: Vec::new(),
@@ -182,13 +202,13 @@ impl Keepers {
     fn answer(&mut self, request: PermitRequest) -> Option<SealedPermits> {
         let sent = request.sent.iter().flat_map(|word| word.commands.clone()).filter(|_| self.has_leader);
         sent.for_each(|command| command.merge_into(&mut self.commands));
-        for word in request.kept.iter().filter(|_| self.has_leader) {
-            self.states.retain(|(_, old)| word.rows.iter().all(|new| new.name != old.name));
-            self.states.extend(word.rows.iter().map(|row| (word.number, row.clone())));
+        for row in request.kept.iter().filter(|_| self.has_leader).flat_map(|word| &word.rows) {
+            let copy = self.states.iter().position(|it| it.name == row.name).map(|at| self.states.remove(at));
+            let copy = copy.filter(|copy| !self.drops.voids(copy));
+            self.states.push(copy.map_or(row.clone(), |copy| row.over(&copy, self.series)));
         }
-        let has_newer = request.follows.iter().any(|(_, known)| self.states.iter().any(|(number, _)| number > known));
         let PermitRequest { nonce, terms, .. } = *self.request.insert(request);
-        if !self.has_leader || terms == Some(self.terms.digest_with(&self.commands)) && !has_newer {
+        if !self.has_leader || terms == Some(self.terms.digest_with(&self.commands)) {
             return None;
         }
         self.permits_left = self.permits_left.checked_sub(1)?;
@@ -200,11 +220,12 @@ impl Keepers {
             gateway: id(GATEWAY),
             nonce,
             number,
+            series: self.series,
             revision,
             terms,
             standing: poletop_plan::permit::Standing::of(self.is_assigned, self.directives.clone()),
             hosts: self.hosts.clone(),
-            states: self.states.clone(),
+            states: self.states.iter().filter(|it| !self.drops.voids(it)).cloned().collect(),
             commands: self.commands.clone(),
         };
         self.last_granted = Some(SealedPermits::new(vec![permit], seal_of(self.leader)));
@@ -230,7 +251,11 @@ pub struct Host {
     pub wanted: Vec<PlanName>,
     pub check_ins: u32,
     pub claim: Option<Claim>,
-    pub last_stamp: Option<u64>,
+    pub record: record::Kept,
+    /// Whether it hears what the gateway says of that.
+    pub keeps_a_record: bool,
+    /// The length of each message that it has heard of that.
+    pub record_bytes: Vec<usize>,
     pub is_strained: bool,
     pub reply_to_a_question: fn(u64) -> Option<CatchingUp>,
     /// Whether its slice has the gateway.
@@ -264,7 +289,9 @@ impl Host {
             wanted: Vec::new(),
             check_ins: 0,
             claim: None,
-            last_stamp: None,
+            record: record::Kept::default(),
+            keeps_a_record: true,
+            record_bytes: Vec::new(),
             reply_to_a_question: |number| Some(CatchingUp::Reply(number, None)),
             is_strained: false,
             is_assigned: true,
@@ -288,10 +315,6 @@ impl Host {
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;
                     self.claim = check_in.claim.or(self.claim);
-                    self.last_stamp = check_in.newest_stamp().or(self.last_stamp);
-                    if let Some(stamp) = self.last_stamp.filter(|_| check_in.claim.is_none()) {
-                        self.links.send(id(GATEWAY), Message::LastStamp(stamp));
-                    }
                     let revision = Revision(self.plan.revision);
                     if revision > check_in.revision && self.is_assigned {
                         self.links.send(id(GATEWAY), self.plan.message());
@@ -306,8 +329,13 @@ impl Host {
                         is_depot: true,
                         is_strained: self.is_strained,
                         claim: self.claim,
+                        record: self.record.name(),
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
+                }
+                Event::Message(_, Message::Record(talk)) if self.keeps_a_record => {
+                    self.record_bytes.push(encode(&talk).len());
+                    self.links.send(id(GATEWAY), Message::Record(self.record.answer(talk).unwrap()));
                 }
                 Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
                 Event::Message(_, Message::Directives(talk)) => self.directive_talk.push(talk),

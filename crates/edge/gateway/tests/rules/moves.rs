@@ -2,8 +2,9 @@
 
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::permit::{Holding, SavedState, Terms, number_at};
-use poletop_plan::{Command, DeviceName, OutputKind, StateColumn, StateKind, StateSpec};
+use poletop_plan::kept::{SavedState, Series, Stamp, Writer};
+use poletop_plan::permit::{Holding, Terms, number_at};
+use poletop_plan::{Command, DeviceName, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::message::Message;
 
 use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
@@ -196,8 +197,19 @@ fn latch() -> Plan {
     Plan { inputs: vec![input("latch", &["x"])], ..Plan::new(1, [state]) }
 }
 
-fn tripped() -> SavedState {
-    SavedState { device: device(), name: "latch".into(), columns: vec![("x".into(), Number::ONE)] }
+/// As another gateway left it, under the permit of the entry with this index.
+fn tripped(index: u64) -> SavedState {
+    let mut stamp = Stamp::default();
+    stamp.advance(Writer { start: 0, permit: Some((Series(1), number_at(index))) }, Revision(1));
+    SavedState { device: device(), name: "latch".into(), columns: vec![("x".into(), Number::ONE)], stamp }
+}
+
+fn declared_again() -> Plan {
+    Plan { revision: 3, ..latch() }.after_a_drop(2, "latch", &["x"])
+}
+
+fn latches(rows: Vec<SavedState>) -> Vec<Number> {
+    rows.iter().map(|row| row.columns[0].1).collect()
 }
 
 fn read_latch(rig: &Rig) -> Option<Number> {
@@ -219,7 +231,7 @@ fn a_kept_state_is_handed_over_even_if_the_assignment_drops_it_first_and_the_gat
         }
         take_the_device(&mut rig);
         rig.wait(START);
-        assert_eq!(rig.keepers.request.clone().unwrap().let_go.unwrap().states, [tripped()]);
+        assert_eq!(latches(rig.keepers.request.clone().unwrap().let_go.unwrap().states), [Number::ONE]);
         assert_eq!(read_latch(&rig), None);
     }
 }
@@ -231,7 +243,7 @@ fn a_kept_state_is_missing_until_its_device_comes_and_takes_its_row_only_then() 
     rig.restart(Default::default());
     rig.wait(START);
     assert_eq!(read_latch(&rig), None);
-    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![(0, tripped())]);
+    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![tripped(0)]);
     rig.wait(ms(700));
     assert_eq!(read_latch(&rig), Some(Number::ONE));
 
@@ -250,7 +262,7 @@ fn a_device_that_brings_a_kept_state_takes_no_answer_that_was_made_without_that(
     rig.keepers.terms.devices.clear();
     rig.restart(Default::default());
     rig.wait(START);
-    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![(0, tripped())]);
+    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![tripped(0)]);
     while read_latch(&rig).is_none() {
         rig.answer(0, [Command::Failsafe, set(9.0)]);
         rig.wait(ms(50));
@@ -265,7 +277,7 @@ fn a_device_that_brings_a_kept_state_takes_no_answer_that_was_made_without_that(
 fn rows_that_were_handed_over_while_the_gateway_was_away_replace_its_own() {
     let mut rig = Rig::new(latch());
     rig.keepers.index += 10;
-    rig.keepers.states = vec![(number_at(rig.keepers.index), tripped())];
+    rig.keepers.states = vec![tripped(rig.keepers.index)];
     rig.restart(rig.disk.clone());
     rig.wait(START);
     assert_eq!(read_latch(&rig), Some(Number::ONE));
@@ -275,7 +287,7 @@ fn rows_that_were_handed_over_while_the_gateway_was_away_replace_its_own() {
 fn given_a_tripped_latch(is_disk_full: bool) -> Rig {
     let mut rig = Rig::new(latch());
     (rig.is_disk_full, rig.keepers.index) = (is_disk_full, 10);
-    rig.keepers.states = vec![(number_at(10), tripped())];
+    rig.keepers.states = vec![tripped(10)];
     rig.restart(Default::default());
     rig.wait(START);
     assert_eq!(read_latch(&rig), Some(Number::ONE));
@@ -286,6 +298,7 @@ fn given_a_tripped_latch(is_disk_full: bool) -> Rig {
 fn a_start_with_an_empty_disk_is_handed_its_row_again() {
     for is_disk_full in [false, true] {
         let mut rig = given_a_tripped_latch(is_disk_full);
+        rig.wipe_the_hosts_records();
         rig.restart(Default::default());
         rig.wait(START);
         assert_eq!(read_latch(&rig), Some(Number::ONE));
@@ -301,7 +314,7 @@ fn a_state_that_was_dropped_does_not_come_back_from_an_old_move_after_a_start_wi
     rig.wait(START * 2);
     assert!(rig.gateway.assignment().unwrap().duties.is_empty());
 
-    rig.hosts.iter_mut().for_each(|host| host.plan = Plan { revision: 3, ..latch() });
+    rig.hosts.iter_mut().for_each(|host| host.plan = declared_again());
     (rig.keepers.revision, rig.keepers.is_assigned) = (3, true);
     rig.restart(rig.disk.clone());
     rig.wait(START);
@@ -316,31 +329,17 @@ fn with_a_tripped_latch() -> Rig {
 }
 
 #[test]
-fn a_device_that_has_left_since_an_upgrade_is_followed_for_the_earlier_release() {
-    let mut rig = Rig::new(Plan::new(1, [leased("limit", 0.0)]));
-    rig.keepers.terms.devices.clear();
-    let mut disk = rig.disk.clone();
-    disk.departed = vec![SavedState { columns: Vec::new(), ..tripped() }];
-    rig.restart(disk);
-    rig.wait(START);
-    rig.keepers.states = vec![(number_at(rig.keepers.index), tripped())];
-    rig.wait(ms(4_000));
-    let index = rig.keepers.index;
-    rig.wait(ms(10_000));
-    assert_eq!((&rig.disk.departed[..], rig.keepers.index), (&[tripped()][..], index));
-}
-
-#[test]
 fn a_holder_with_an_old_disk_hands_over_the_keepers_newer_row() {
     let mut rig = Rig::new(latch());
     let old = rig.disk.clone();
     rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
     rig.wait(ms(500));
     rig.keepers.has_leader = false;
+    rig.wipe_the_hosts_records();
     rig.restart(old);
     rig.keepers.has_leader = true;
     take_the_device(&mut rig);
-    assert_eq!(handed_over(&mut rig), [tripped()]);
+    assert_eq!(latches(handed_over(&mut rig)), [Number::ONE]);
 }
 
 pub fn handed_over(rig: &mut Rig) -> Vec<SavedState> {
@@ -358,12 +357,12 @@ fn a_kept_state_outlasts_a_move_that_is_rolled_back_before_it_is_handed_over() {
         if restarts {
             rig.restart(rig.disk.clone());
         }
-        assert_eq!(read_latch(&rig), None);
+        assert_eq!(read_latch(&rig), (!restarts).then_some(Number::ONE));
         (rig.keepers.has_leader, rig.keepers.revision) = (true, 2);
         take_the_device(&mut rig);
-        assert_eq!(handed_over(&mut rig), [tripped()]);
+        assert_eq!(latches(handed_over(&mut rig)), [Number::ONE]);
         rig.keepers.terms = Terms { devices: vec![device()], ..Terms::default() };
-        rig.keepers.states = vec![(number_at(rig.keepers.index), tripped())];
+        rig.keepers.states = vec![tripped(rig.keepers.index)];
         rig.wait(ms(700));
         assert_eq!(read_latch(&rig), Some(Number::ONE));
     }
@@ -385,12 +384,12 @@ fn a_kept_state_outlasts_a_move_that_the_keepers_have_lost() {
 fn a_kept_state_that_a_program_has_dropped_starts_afresh_here_or_at_the_next_gateway() {
     for moves in [false, true] {
         let mut rig = with_a_tripped_latch();
-        rig.deploy(Plan::new(2, []));
+        rig.deploy(Plan::new(2, []).after_a_drop(2, "latch", &["x"]));
         if moves {
             take_the_device(&mut rig);
-            assert_eq!(handed_over(&mut rig), [SavedState { columns: Vec::new(), ..tripped() }]);
+            assert_eq!(handed_over(&mut rig), []);
         } else {
-            rig.deploy(Plan { revision: 3, ..latch() });
+            rig.deploy(declared_again());
             assert_eq!(read_latch(&rig), Some(Number::ZERO));
         }
     }
@@ -403,13 +402,13 @@ fn rows_that_come_after_their_device_has_been_moved_on_are_handed_on() {
     rig.deploy(Plan { revision: 2, ..latch() });
     rig.deploy(Plan::new(3, []));
     // The permit was on its way meanwhile, and the next is held up.
-    (rig.keepers.has_leader, rig.keepers.revision, rig.keepers.states) = (true, 2, vec![(1, tripped())]);
+    (rig.keepers.has_leader, rig.keepers.revision, rig.keepers.states) = (true, 2, vec![tripped(0)]);
     rig.keepers.permits_left = 1;
     summon(&mut rig);
     rig.keepers.permits_left = u32::MAX;
     rig.keepers.states.clear();
     take_the_device(&mut rig);
-    assert_eq!(handed_over(&mut rig), [tripped()]);
+    assert_eq!(latches(handed_over(&mut rig)), [Number::ONE]);
 }
 
 #[test]
@@ -418,6 +417,7 @@ fn rows_are_handed_over_only_once() {
     rig.deploy(Plan::new(2, []));
     take_the_device(&mut rig);
     rig.keepers.terms = Terms::default();
+    rig.keepers.states.clear();
     rig.wait(ms(1_000));
     take_the_device(&mut rig);
     rig.wait(ms(1_000));

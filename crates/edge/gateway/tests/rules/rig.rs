@@ -16,7 +16,7 @@ use poletop_protocol::past::Since;
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
 use poletop_protocol::{Absence, Frame, Stamps, Waypoint};
 
-use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
+use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id, seal_of};
 use crate::relay;
 
 /// The place among the hosts of a controller that the gateway knows, and that no honest plan names.
@@ -76,6 +76,8 @@ pub struct Rig {
     pub now: Instant,
     pub disk: Saved,
     pub is_disk_full: bool,
+    /// What its next start signs with.
+    pub key: &'static str,
     /// What the driver says of each command, if the device cannot be read back. With `Pending` it says no more.
     pub delivery: Option<Delivery>,
     /// Each address that the driver has been given.
@@ -110,12 +112,12 @@ fn address(place: usize) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, place as u16).into()
 }
 
-fn start(now: Instant, boot: u32, disk: Saved) -> Gateway {
+fn start(now: Instant, boot: u32, disk: Saved, key: &'static str) -> Gateway {
     let config = Config {
         name: GATEWAY.into(),
         boot: u64::from(boot) << 32,
         memory: poletop_plan::Memory::UNLIMITED,
-        sign: Box::new(<[u8]>::to_vec),
+        sign: Box::new(move |text| seal_of(key)(text)),
         contacts: HOSTS.into_iter().chain(["thief"]).map(contact).collect(),
         trace: false,
         signatures: Box::new(Seals),
@@ -129,7 +131,8 @@ impl Rig {
     pub fn new(plan: Plan) -> Rig {
         let hosts = HOSTS.into_iter().chain(["thief"]).map(|name| Host::new(name, plan.clone())).collect();
         let (now, disk, is_disk_full, writes) = (Instant(0), Saved::default(), false, Vec::new());
-        let (gateway, keepers, is_letting_go) = (start(now, 1, disk.clone()), Keepers::new(plan.revision), false);
+        let (gateway, keepers, is_letting_go) =
+            (start(now, 1, disk.clone(), GATEWAY), Keepers::new(plan.revision), false);
         let mut rig = Rig {
             gateway,
             hosts,
@@ -137,6 +140,7 @@ impl Rig {
             now,
             disk,
             is_disk_full,
+            key: GATEWAY,
             delivery: None,
             contacts: Vec::new(),
             bytes_sent: 0,
@@ -161,8 +165,13 @@ impl Rig {
 
     pub fn restart(&mut self, disk: Saved) {
         self.counter += 1;
-        (self.gateway, self.disk) = (start(self.now, self.counter, disk.clone()), disk);
+        (self.gateway, self.disk) = (start(self.now, self.counter, disk.clone(), self.key), disk);
         self.settle();
+    }
+
+    /// As if they had all restarted, but with their sessions left.
+    pub fn wipe_the_hosts_records(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.record = Default::default());
     }
 
     /// As on SIGTERM.
@@ -312,7 +321,7 @@ impl Rig {
 
     /// Every host gets the plan, and the first that can be reached passes it on.
     pub fn deploy(&mut self, plan: Plan) {
-        self.keepers.revision = plan.revision;
+        (self.keepers.revision, self.keepers.drops) = (plan.revision, plan.drops.clone());
         self.hosts.iter_mut().for_each(|host| host.plan = plan.clone());
         self.say(self.hosts.iter().position(|host| host.is_reachable).unwrap(), plan.message());
         self.wait(TICK);

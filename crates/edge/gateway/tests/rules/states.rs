@@ -149,7 +149,7 @@ fn a_rate_from_before_a_jump_is_ignored_but_a_next_that_changes_nothing_is_no_ju
 
 #[test]
 fn a_restart_is_a_jump_to_the_starts_or_to_the_row_that_was_kept() {
-    for (kept, has_disk, expected) in [(false, true, 2.0), (true, true, 7.0), (true, false, 2.0)] {
+    for (kept, has_disk, expected) in [(false, true, 2.0), (true, true, 7.0), (true, false, 7.0)] {
         let mut rig = with_state(kept);
         command(&mut rig, 0, next(7.0));
         rig.restart(if has_disk { rig.disk.clone() } else { Saved::default() });
@@ -170,6 +170,7 @@ fn an_old_or_empty_disk_reports_no_kept_row_until_it_has_the_keepers_newer_one()
         command(&mut rig, 0, next(7.0));
         rig.wait(ms(500));
         rig.keepers.has_leader = false;
+        rig.wipe_the_hosts_records();
         rig.restart(disk);
         for _ in 0..30 {
             rig.wait(ms(100));
@@ -201,7 +202,7 @@ fn the_keepers_copy_never_undoes_a_jump_that_the_disk_has() {
 
 #[test]
 fn the_keepers_hear_of_a_rate_each_minute_and_of_endless_jumps_within_a_budget() {
-    for (jumps, most_permits, least) in [(false, 12, 230.0), (true, 130, 280.0)] {
+    for (jumps, most_permits, least) in [(false, 7, 230.0), (true, 65, 280.0)] {
         let mut rig = with_state(true);
         for second in 0..300 {
             rig.answer(0, if jumps { next(second.into()) } else { rate(1.0) });
@@ -209,6 +210,7 @@ fn the_keepers_hear_of_a_rate_each_minute_and_of_endless_jumps_within_a_budget()
         }
         let permits = rig.keepers.request.as_ref().unwrap().nonce as u32;
         assert!(permits <= most_permits, "{permits} permits");
+        rig.wipe_the_hosts_records();
         rig.restart(Saved::default());
         rig.wait(START);
         assert!(x(&rig) >= least, "{}", x(&rig));
@@ -327,10 +329,10 @@ fn a_state_whose_declaration_has_changed_follows_the_old_program_while_that_serv
 fn a_kept_state_that_a_program_has_dropped_starts_afresh_even_after_a_restart() {
     let mut rig = with_state(true);
     command(&mut rig, 0, next(7.0));
-    rig.deploy(declaring(2, "other", "y", 1_000.0, false));
+    rig.deploy(declaring(2, "other", "y", 1_000.0, false).after_a_drop(2, "s", &["x", "y"]));
     assert_eq!(rig.gateway.read_own(&input("s", &["x"])), None);
     rig.restart(rig.disk.clone());
-    rig.deploy(declaring(3, "s", "y", 1_000.0, true));
+    rig.deploy(declaring(3, "s", "y", 1_000.0, true).after_a_drop(2, "s", &["x", "y"]));
     assert_eq!(x(&rig), 2.0);
 }
 

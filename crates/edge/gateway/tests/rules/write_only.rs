@@ -87,7 +87,7 @@ fn a_disk_that_is_empty_or_from_an_earlier_start_repeats_no_command_that_the_kee
         restart(&mut rig, earlier.clone());
         rig.keepers.has_leader = false;
         assert_eq!(give(&mut rig, set(4.0)).0, [4.0]);
-        rig.hosts.iter_mut().for_each(|host| host.last_stamp = None);
+        rig.wipe_the_hosts_records();
         restart(&mut rig, if is_empty { Saved::default() } else { earlier });
         for _ in 1..restarts {
             let disk = rig.disk.clone();
@@ -107,7 +107,9 @@ fn with_a_disk_from_the_same_start(hosts_restart: bool) -> (Vec<f64>, Option<f64
     let earlier = rig.disk.clone();
     rig.keepers.has_leader = false;
     assert_eq!(give(&mut rig, set(4.0)).0, [4.0]);
-    rig.hosts.iter_mut().filter(|_| hosts_restart).for_each(|host| host.last_stamp = None);
+    if hosts_restart {
+        rig.wipe_the_hosts_records();
+    }
     restart(&mut rig, earlier);
     give(&mut rig, set(4.0))
 }

@@ -48,7 +48,11 @@ class Latched(Cluster):
         """Every keeper is lost, just after `night.backup` was made."""
         self.must("backup night.backup")
         self.kill("bus/a")
-        self.wipe(*["bus/a"] if with_an_empty_gateway else [])
+        if with_an_empty_gateway:
+            self.wipe("bus/a")
+            # Its hosts would remember its rows.
+            self.kill(*self.poles)
+            self.start(*self.poles)
         self.lose_every_keeper()
         self.start("bus/a")
         self.deploy(PROGRAM)

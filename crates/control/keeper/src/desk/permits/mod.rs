@@ -252,19 +252,20 @@ impl Keeper {
         let found = sought.and_then(|(site, _)| self.newest_plan()?.get(&site));
         let is_dismissed = post.is_none() && request.search.is_some_and(|it| it.has_duties && it.known < planned);
         let commands = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.commands_of(it));
-        let followed = ledger.custody.states_newer_than(&request.follows);
-        let has_news = found.is_some() || is_dismissed || !followed.is_empty();
+        let has_news = found.is_some() || is_dismissed;
         if request.terms == Some(terms.digest_with(commands.clone())) && !has_news {
             return None;
         }
-        let states = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.copies_of(it));
+        let drops = &ledger.content.dropped_states;
+        let states = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.states_of(it, drops));
         Some(Permit {
             gateway,
             nonce: request.nonce,
             number: ledger.permit_number(index),
+            series: ledger.custody.series,
             // A gateway that is in no slice can use only an assignment that is yet to be made.
             revision: post.map_or(planned, |(_, revision)| revision),
-            states: states.chain(followed.into_iter().cloned()).collect(),
+            states: states.cloned().collect(),
             commands: commands.cloned().collect(),
             terms,
             standing: Standing::of(post.is_some(), Vec::new()),

@@ -76,34 +76,32 @@ impl Keeper {
 
     /// As with commands. A word is left out if its gateway's next permit would have no room for the rows.
     fn log_kept_rows(&mut self, batch: &[Taken], directory: &Directory) {
-        let (custody, mut words) = (&self.ahead().custody, BTreeMap::new());
-        let highest_number = self.ahead().permit_number(self.raft.raft.raft_log.last_index());
+        let (custody, drops, mut all) = (&self.ahead().custody, &self.ahead().content.dropped_states, Vec::new());
+        // One word comes by way of several depots.
+        let mut heard = BTreeSet::new();
         for &Taken { gateway, ref request, .. } in batch.iter().filter(|it| custody.is_a_writer(it.gateway)) {
-            let Some(word) = request.kept.as_ref().filter(|it| request.terms.is_none() && it.number <= highest_number)
-            else {
-                continue;
-            };
+            let is_new = |word: &&KeptRows| request.terms.is_none() && heard.insert((gateway, word.text()));
+            let Some(word) = request.kept.as_deref().filter(is_new) else { continue };
             let own = BTreeSet::from_iter(directory.devices_of(gateway));
-            let copies = own.iter().flat_map(|device| custody.states_of(device));
-            let mut copies =
-                BTreeMap::from_iter(copies.map(|(number, row)| ((&row.device, &row.name), (*number, row))));
+            let copies = own.iter().flat_map(|device| custody.states_of(device, drops));
+            let mut copies = BTreeMap::from_iter(copies.map(|row| ((&row.device, &row.name), row)));
             let is_its_own = |it: &DeviceName| own.contains(it) && !custody.withholds(it) && !custody.is_unclaimed(it);
             let mut rows = Vec::new();
-            for row in word.rows.iter().filter(|row| is_its_own(&row.device)) {
-                if copies.get(&(&row.device, &row.name)).is_none_or(|&(number, _)| number < word.number) {
-                    copies.insert((&row.device, &row.name), (word.number, row));
+            for row in word.rows.iter().filter(|row| is_its_own(&row.device) && !drops.voids(row)) {
+                if row.is_news_to(copies.get(&(&row.device, &row.name)).copied(), custody.series) {
+                    copies.insert((&row.device, &row.name), row);
                     rows.push(row.clone());
                 }
             }
             if !rows.is_empty()
-                && KeptRows::fit(&own, copies.values().map(|&(_, row)| row))
+                && KeptRows::fit(&own, copies.into_values())
                 && self.has_signed(gateway, &word.text(), &word.signature)
             {
-                words.insert((gateway, word.number), KeptRows { number: word.number, rows, signature: Vec::new() });
+                all.extend(rows);
             }
         }
-        if !words.is_empty() {
-            self.propose_for(Vec::new(), Step::Kept(words.into_values().collect()), None);
+        if !all.is_empty() {
+            self.propose_for(Vec::new(), Step::Kept(all), None);
         }
     }
 
