@@ -93,7 +93,9 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Numbers](numbers.md) | Yes |
 | [Parsing, checking and diagnostics](diagnostics.md) | Yes |
 | [The reference: plain, and checked by SQLite](reference.md) | Yes |
-| [The second edition of the language](second-edition.md) | Yes |
+| [The second edition of the language](second-edition.md) | In part: see [missing-timers](missing-timers.md) and [sure-commands](sure-commands.md) |
+| [A fault makes a timer missing, never false](missing-timers.md) | Yes |
+| [The compiler decides what ends a `hold` command](sure-commands.md) | Yes |
 | [A missing reading reaches outputs by way of states](marks-through-states.md) | Yes |
 | [Why two programs do not settle](settling.md) | Yes |
 | [Control quality, steps, and what `explain` predicts](control-quality.md) | Yes |

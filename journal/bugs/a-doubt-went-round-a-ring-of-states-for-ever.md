@@ -15,3 +15,5 @@ One pulse was still lost when a name happened to fade just as the latch turned. 
 
 **Still open.** Where many gateways share one ring, their states turn an answer or two apart, and a late one's end releases an early one on its next turn. Some commands after a deploy or a fault are then swallowed, as they were before that rule.
 `known_issue_no_doubt_goes_round_a_ring_that_many_gateways_share` shows it. Each name would have to carry the fault that it comes from, so that no state is released twice by one. That has not been built.
+
+What was left open here was taken up by [sure commands](../sure-commands.md), which also renamed its tests.

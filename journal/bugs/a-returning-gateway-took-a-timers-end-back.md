@@ -13,3 +13,5 @@
 **Cost.** If another gateway returns just then with a real dip from before that restart, a timer that has ended stays so.
 
 **Open.** Four draws still lift the cut. In each the second reading rose 0.3 s or less before the restart, so no answer had yet covered it. `known_issue_a_timer_runs_on_when_a_gateway_restarts_before_the_reading_that_took_over_is_heard` shows that.
+
+What was left open here was taken up by [missing timers](../missing-timers.md), which also renamed its tests.

@@ -16,3 +16,5 @@ The story then still failed in one run of five. A gateway asks its depot as well
 
 **Still open.** Where the missed fact was a threshold, the atom was false only on certain readings: `an_ended_timer_runs_on_through_a_missed_threshold`. Nobody has both those readings and that plan, so the right value cannot be known.
 Starting again would lift a cut whose atom had held all along. Failing safe until the timer has counted again was weighed, and not built. One lost assignment among two quick facts would cost a healthy device the timer's whole time in fail-safe, and a stream of facts could keep it there.
+
+What was left open here was taken up by [missing timers](../missing-timers.md), which also renamed its tests.

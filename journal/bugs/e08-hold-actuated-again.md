@@ -110,3 +110,5 @@ That host could keep the gateway's rule for ends and beginnings, and say in its 
 `known_issue_a_command_that_ends_and_begins_again_while_its_gateway_is_away_is_given_anew` is expected to fail.
 
 **Later.** [W21](w21-hold-command-sent-twice.md) has since fixed the commands that a crash, a lost disk or a revocation sent twice.
+
+What was left open here was taken up by [sure commands](../sure-commands.md), which also renamed its tests.

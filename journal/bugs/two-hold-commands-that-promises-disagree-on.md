@@ -9,3 +9,5 @@ Until they do, a `kept` state that the timer sets avoids it. The test is `known_
 **A command ends and begins again while its gateway is cut off.** [That was known](e08-hold-actuated-again.md) of write-only devices, but one that is read back is not offered the value either.
 Offering it after each outage would close a switch that a crew had opened under a command that never ended. A host could instead say that a skipped revision touched the output, as it now does [for timers](a-timer-missed-a-dip-that-facts-made.md).
 The test is `known_issue_a_command_that_ends_and_begins_again_while_its_gateway_is_away_is_given_anew`.
+
+What was left open here was taken up by [missing timers](../missing-timers.md) and [sure commands](../sure-commands.md), which also renamed its tests.

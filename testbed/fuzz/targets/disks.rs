@@ -24,7 +24,7 @@ static SAVED: LazyLock<Vec<u8>> = LazyLock::new(|| {
     let sealed = Assignments::of(&PLAN.slices[0]).excerpt(me, &SLICES[0]).unwrap();
     let states = vec![SavedState { device: device.clone(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)], stamp: Default::default() }];
     let in_force = Some((Number::ONE, Sending { delivery: Delivery::Unknown, place: Some(1) }, me));
-    let commands = vec![SentCommand { device: device.clone(), output: "excess".into(), stamp: 1, in_force, later: Later::OnDiskOf(me) }];
+    let commands = vec![SentCommand { in_force, ..SentCommand::none(device.clone(), "excess".into(), 1, Later::OnDiskOf(me)) }];
     let (owed, revocations) = (vec![(&device, "limit", Revision(1), Number::ONE)], Vec::<u8>::new());
     encode(&(Some(&sealed), revocations, &states, 100_001_u64, vec![&device], &states, owed, vec![&sealed], commands))
 });

@@ -100,7 +100,7 @@ impl Cluster {
 
 /// It says that the inverter was sent a command with this stamp.
 fn request(gateway: &str, let_go: Option<LetGo>, stamp: u64) -> PermitRequests {
-    let commands = vec![SentCommand { device: inverter(), output: "close".into(), stamp, in_force: None, later: Later::Lost }];
+    let commands = vec![SentCommand::none(inverter(), "close".into(), stamp, Later::Lost)];
     let sent = Some(Box::new(SentCommands { commands, signature: Vec::new() }));
     vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, kept: None, inventory: None, search: None })]
 }

@@ -32,6 +32,9 @@ pub const STEADY: std::ops::Range<u64> = 130_000_000..150_000_000;
 /// From here on they line up faults that chance hardly ever does.
 pub const FIRST_STEADY_WITH_RARE_FAULTS: u64 = 140_000_000;
 
+/// These have outputs that test timers or number their commands.
+pub const WITH_COMMANDS: std::ops::Range<u64> = 90_000_000..100_000_000;
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }

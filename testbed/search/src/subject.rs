@@ -36,6 +36,7 @@ enum Example {
     Probe,
     Jumps,
     Steps,
+    Pulses,
 }
 
 impl Subject {
@@ -87,6 +88,14 @@ impl Subject {
             }
             3..20 => *example = Example::Steps,
             _ => {}
+        }
+    }
+
+    /// Turns to programs whose outputs test timers or number their commands.
+    pub fn command(&mut self) {
+        match &mut self.kind {
+            Kind::Random(_, write) => (*write, self.is_second_edition) = (World::commanding_program, true),
+            Kind::Example(example) => *example = Example::Pulses,
         }
     }
 
@@ -165,7 +174,7 @@ impl Subject {
             Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", draws.pick(&["1.02", "1.04"])))),
             Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", draws.pick(&["2", "15", "60"])))),
             Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", draws.pick(&["10", "50", "500"])))),
-            Kind::Example(Example::Probe | Example::Jumps | Example::Steps) => return None,
+            Kind::Example(Example::Probe | Example::Jumps | Example::Steps | Example::Pulses) => return None,
         };
         // Only the first few, so that the same row is put and deleted again, and none is on an inverter added later.
         let key =
@@ -264,6 +273,7 @@ impl Example {
                 .replace("Cap - Kw", &format!("Cap - Kw - {number}")),
             Example::Jumps => include_str!("jumps.rules").replace("Least + 0", &format!("Least + {number}")),
             Example::Steps => include_str!("steps.rules").replace("1 + 0", &format!("1 + {number}")),
+            Example::Pulses => include_str!("pulses.rules").replace("1 + 0", &format!("1 + {number}")),
             Example::Probe => include_str!("../../../examples/programs/probe.rules")
                 .replace("T - T + 1.", &format!("T - T + {number}."))
                 .replace("M + 10)", &format!("M + {number}0)"))

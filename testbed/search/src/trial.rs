@@ -55,6 +55,9 @@ impl Trial {
         if spares_nothing(seed) {
             subject.widen(draws);
         }
+        if crate::ranges::WITH_COMMANDS.contains(&seed) {
+            subject.command();
+        }
         let program = subject.program(draws);
         let mut scenario = Scenario {
             seed,

@@ -70,7 +70,7 @@ impl<'a> Courses<'a, Owed> {
         let owed = |runs: [&Run; 2], name: &str, device: &str, _: &Prepared| {
             let given = runs.map(|run| match (run.setpoint(name, device), run.command(name, device)) {
                 (Some(setpoint), _) => Some((setpoint.value, setpoint.source == Source::Failsafe)),
-                (None, Some(Command::Set(value))) => Some((value, false)),
+                (None, Some(Command::Set(value) | Command::Numbered(value, _))) => Some((value, false)),
                 (None, _) => None,
             });
             match given {
@@ -100,8 +100,7 @@ impl<'a> Courses<'a, Told> {
         };
         let told = |runs: [&Run; 2], name: &str, device: &str, prepared: &Prepared| {
             let program = prepared.reference.program();
-            let timer =
-                program.relation_named(name).map(|it| &program.relations[it]).filter(|it| it.role == Role::Timer);
+            let timer = program.relation_named(name).map(|it| &program.relations[it]).filter(|it| it.is_timer());
             let [one, other] = runs.map(|run| run.command(name, device));
             match (timer.and_then(|timer| timer.columns[1].range), one.filter(|one| Some(one) == other.as_ref())) {
                 (Some(range), Some(Command::Rate(_))) => Told::Count(range.high),

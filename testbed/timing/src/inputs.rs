@@ -53,7 +53,7 @@ impl<'a> Input<'a> {
         out: &'a Spans,
     ) -> Self {
         let source = match role {
-            Role::State { .. } | Role::Timer => Source::Gateway,
+            Role::State { .. } | Role::Timer { .. } => Source::Gateway,
             Role::Schedule => Source::Calendar,
             _ if poletop_verify::is_clock(binding.name) => Source::Calendar,
             _ => Source::Equipment,

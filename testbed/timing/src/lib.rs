@@ -48,7 +48,8 @@ pub fn episodes(record: &Record) -> Option<(Vec<Episode>, Duration)> {
     let (periods, mut memory) = (periods::of(record), Memory::default());
     let mut resolution = Duration::ZERO;
     for is_a_timer in [true, false] {
-        let is_wanted = |role| if is_a_timer { role == Role::Timer } else { matches!(role, Role::State { .. }) };
+        let is_wanted =
+            |role| if is_a_timer { matches!(role, Role::Timer { .. }) } else { matches!(role, Role::State { .. }) };
         let commands = Courses::of_states(record, &periods, &memory, runs_a_second, is_wanted);
         resolution = resolution.max(commands.resolution);
         memory.learn(record, commands);

@@ -74,12 +74,13 @@ pub fn overrides_at(record: &Record, at: Time, revision: Revision) -> Vec<poleto
 fn check_devices(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let (grants, probe, reversals) =
         (Grants::new(cuts), probe::Probe::new(record, &cuts.overrides), Reversals::new(cuts, effort));
+    let sure = checks::repeats::Sure::new(record);
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
         let mut tallies = Tallies::default();
         order::check(history, &mut tallies.order);
-        duplicate::check(cuts, history, &grants, &mut tallies.duplicate);
-        duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
+        duplicate::check(cuts, history, (&grants, &sure), &mut tallies.duplicate);
+        checks::repeats::check_that_they_arrive(history, &grants, &sure, &mut tallies.convergence);
         probe.check(history, &cuts.overrides.of(history), &mut tallies);
         let computed = Vec::from_iter(grants.computed(history));
         reversals.check(history, &grants, &computed, &mut tallies.reversal);

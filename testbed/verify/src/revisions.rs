@@ -69,6 +69,7 @@ impl Prepared<'_> {
 pub struct Binding<'a> {
     pub name: &'a str,
     pub is_optional: bool,
+    pub is_a_state: bool,
     /// Where the plant has each of the program's value columns. `None` if it lacks one, and so never reports.
     columns: Option<Vec<usize>>,
     pub devices: Vec<(&'a Arc<str>, &'a Series)>,
@@ -154,7 +155,13 @@ pub fn prepare<T>(
         let position = |name| recorded.columns.iter().position(|column| column == name);
         let columns = input.columns[1..].iter().map(|column| position(&column.name)).collect();
         let devices = reference.devices(id).filter_map(|device| recorded.devices.get_key_value(device)).collect();
-        Some(Binding { name: &input.name, is_optional: input.kind == Kind::Input { optional: true }, columns, devices })
+        Some(Binding {
+            name: &input.name,
+            is_optional: input.kind == Kind::Input { optional: true },
+            is_a_state: input.is_state(),
+            columns,
+            devices,
+        })
     });
     Ok(judge(&Prepared { revision, inputs: inputs.collect(), reference, runs: runs.max(1) }))
 }

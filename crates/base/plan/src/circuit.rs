@@ -119,8 +119,6 @@ pub struct Field {
     pub lane: Lane,
     /// Whether a timer could depend on it, so that frames carry its last few seconds too.
     pub is_timed: bool,
-    /// Whether it could carry an `optional` reading to an output that is declared `hold`.
-    pub is_held: bool,
 }
 
 impl Field {

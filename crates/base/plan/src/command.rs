@@ -12,10 +12,7 @@ pub enum OutputKind {
     /// A setpoint that falls back to this value when its lease ends.
     Leased { failsafe: Number },
     /// A setpoint declared `hold`. The device is left as it is.
-    Hold {
-        /// Whether it could depend on an `optional` input, so that it may have no candidate only for want of a reading.
-        reads_optional: bool,
-    },
+    Hold(Repeats),
     /// A state, which the gateway keeps and reports as the input of the same name.
     State(Arc<StateSpec>),
 }
@@ -34,6 +31,20 @@ impl Take {
     }
 }
 
+/// When a `hold` output that is given the value of its last command has a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Repeats {
+    /// It is *sure*: no fault can leave it with no candidate, so any gap ends its command.
+    AfterAGap {
+        /// A digest of the states and timers that it could depend on. A deploy that changes those can make a gap.
+        memory: u32,
+    },
+    /// A gap may be a fault's doing, so only a device that shows another value is written.
+    IfNotShown,
+    /// When its number has risen.
+    ByNumber,
+}
+
 /// A state's declaration, as its gateway needs it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateSpec {
@@ -48,9 +59,11 @@ pub enum StateKind {
     /// It returns to its last saved row.
     Kept,
     /// The hidden state of a `for`. It counts only the seconds for which answers have shown its atom to hold.
-    Timer,
-    /// The same, as every plan has it. The other is left in assignments that were stored before timers knew their atoms.
-    TimerOf(TimedAtom),
+    Timer {
+        atom: TimedAtom,
+        /// A fault starts it again. Otherwise it is missing until it can tell whether it has ended.
+        is_afresh: bool,
+    },
 }
 
 /// What a timer's gateway knows of its atom.
@@ -75,11 +88,15 @@ impl TimedAtom {
 
 impl StateSpec {
     pub fn is_timer(&self) -> bool {
-        matches!(self.kind, StateKind::Timer | StateKind::TimerOf(_))
+        matches!(self.kind, StateKind::Timer { .. })
+    }
+
+    pub fn is_afresh(&self) -> bool {
+        matches!(self.kind, StateKind::Timer { is_afresh: true, .. })
     }
 
     pub fn atom(&self) -> Option<&TimedAtom> {
-        if let StateKind::TimerOf(atom) = &self.kind { Some(atom) } else { None }
+        if let StateKind::Timer { atom, .. } = &self.kind { Some(atom) } else { None }
     }
 
     /// A timer is the same whatever its atom.
@@ -108,6 +125,15 @@ pub enum Command {
     Next(SmallVec<[Number; 2]>),
     /// Change each column of a state by this much a second.
     Rate(SmallVec<[Number; 2]>),
+    /// A value with its number, for an output that [repeats by number](Repeats::ByNumber).
+    Numbered(Number, Number),
+}
+
+impl Command {
+    /// The value that it gives an output.
+    pub fn setpoint(&self) -> Option<Number> {
+        if let Command::Set(value) | Command::Numbered(value, _) = self { Some(*value) } else { None }
+    }
 }
 
 impl OutputKind {
@@ -123,6 +149,10 @@ impl OutputKind {
 
     /// The width of a candidate. A state's has one more word than it has columns: 0 for `rate`, else `next`.
     pub fn width(&self) -> usize {
-        if let OutputKind::State(state) = self { state.columns.len() + 1 } else { 1 }
+        match self {
+            OutputKind::State(state) => state.columns.len() + 1,
+            OutputKind::Hold(Repeats::ByNumber) => 2,
+            _ => 1,
+        }
     }
 }

@@ -34,7 +34,7 @@ pub mod write;
 pub use address::{Address, NotAnAddress};
 pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
-pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec, Take, TimedAtom};
+pub use command::{Command, OutputKind, Repeats, StateColumn, StateKind, StateSpec, Take, TimedAtom};
 pub use formula::Formula;
 pub use frame::{Band, Interval, Rows};
 pub use keys::{Floor, Floors, KeyGeneration, KeyId};

@@ -112,8 +112,6 @@ pub struct Input {
     pub is_optional: bool,
     /// Whether a timer could depend on it, so that its gateway sends its last few seconds too.
     pub is_timed: bool,
-    /// Whether an output that is declared `hold` could depend on it, so that frames say when they lack it.
-    pub is_held: bool,
     /// Whether it is the present row of a schedule, whatever the equipment offers.
     pub is_scheduled: bool,
 }
@@ -131,16 +129,15 @@ impl Input {
 struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
 
 const TIMED: u8 = 1 << 7;
-const HELD: u8 = 1 << 6;
 const OPTIONAL: u8 = 1 << 5;
 const SCHEDULED: char = '@';
 const KNOWN_AS: char = '=';
 
 impl From<Input> for StoredInput {
     fn from(input: Input) -> StoredInput {
-        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_held, is_scheduled } = input;
+        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled } = input;
         let name = known_as.map_or(name.clone(), |other| format!("{name}{KNOWN_AS}{other}").into());
-        let flags = (TIMED * u8::from(is_timed)) | (HELD * u8::from(is_held)) | (OPTIONAL * u8::from(is_optional));
+        let flags = (TIMED * u8::from(is_timed)) | (OPTIONAL * u8::from(is_optional));
         let name = if is_scheduled { format!("{SCHEDULED}{name}").into() } else { name };
         StoredInput(device, name, columns, lane | flags)
     }
@@ -156,10 +153,9 @@ impl From<StoredInput> for Input {
             is_scheduled: name.starts_with(SCHEDULED),
             name: name.strip_prefix(SCHEDULED).map_or_else(|| name.clone(), Arc::from),
             columns,
-            lane: byte & !(TIMED | HELD | OPTIONAL),
+            lane: byte & !(TIMED | OPTIONAL),
             is_optional: byte & OPTIONAL != 0,
             is_timed: byte & TIMED != 0,
-            is_held: byte & HELD != 0,
         }
     }
 }

@@ -29,6 +29,8 @@ pub struct Permit {
     /// Of the gateway's slice. An assignment that is older may have plans which its devices have moved past.
     pub revision: Revision,
     pub terms: Terms,
+    /// No earlier permit has named any of its devices.
+    pub is_first: bool,
     pub standing: Standing,
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
@@ -83,6 +85,10 @@ pub struct SentCommand {
     pub stamp: u64,
     /// Its value, and what became of it at which gateway. `None` once it has ended, or if the device did not take it.
     pub in_force: Option<(Number, Sending, NodeId)>,
+    /// Its number, if the program gave it one.
+    pub number: Option<Number>,
+    /// The rules have since given no value, which may have been a fault's doing. Nobody can then say whether the same value is a new command.
+    pub is_interrupted: bool,
     pub later: Later,
 }
 
@@ -301,6 +307,7 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
             series: Series::default(),
             revision,
             terms,
+            is_first: false,
             standing: Standing::Assigned,
             hosts: Vec::new(),
             states: request.kept.iter().flat_map(|it| it.rows.clone()).collect(),
@@ -366,6 +373,11 @@ impl SentCommand {
     /// id that comes back may well be other equipment. So any gateway then goes by the command's place.
     pub const BEFORE_A_REMOVAL: NodeId = NodeId(0);
 
+    /// The record of an output that has no command in force.
+    pub fn none(device: DeviceName, output: Arc<str>, stamp: u64, later: Later) -> SentCommand {
+        SentCommand { device, output, stamp, in_force: None, number: None, is_interrupted: false, later }
+    }
+
     /// A gateway's next stamp. The keepers [amend](SentCommand::amend) a record in steps of 1, so a later one that they have not
     /// heard of still wins.
     pub fn stamp_after(stamp: u64) -> u64 {
@@ -393,9 +405,9 @@ impl SentCommand {
         self.in_force.map(|(_, sending, _)| sending.delivery)
     }
 
-    /// Its value, if its outcome is unknown and its device is in the grid.
+    /// Its value, if the rules give it, its outcome is unknown and its device is in the grid.
     pub fn in_doubt(&self) -> Option<Number> {
-        let (value, sending, sender) = self.in_force?;
+        let (value, sending, sender) = self.in_force.filter(|_| !self.is_interrupted)?;
         (sending.delivery == Delivery::Unknown && sender != SentCommand::BEFORE_A_REMOVAL).then_some(value)
     }
 

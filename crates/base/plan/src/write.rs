@@ -38,6 +38,8 @@ pub struct Hold<Time> {
     pub may_be_in_force: bool,
     /// What became of it then, if it went to equipment that cannot be read back. It is not sent there again.
     pub earlier: Option<Earlier>,
+    /// That of the command, if the program numbers them.
+    pub number: Option<Number>,
 }
 
 /// A command that was given before its output entered service at this gateway.
@@ -92,10 +94,11 @@ impl<Time: Copy + Ord> Write<Time> {
     pub fn map_expiry<Other>(self, change: impl Fn(Time) -> Other) -> Write<Other> {
         let Write { device, output, value, source, revision, version, host, lease, hold } = self;
         let lease = lease.map(|Lease { failsafe, expires }| Lease { failsafe, expires: change(expires) });
-        let hold = hold.map(|Hold { asked_until, may_be_in_force, earlier }| Hold {
+        let hold = hold.map(|Hold { asked_until, may_be_in_force, earlier, number }| Hold {
             asked_until: change(asked_until),
             may_be_in_force,
             earlier,
+            number,
         });
         Write { device, output, value, source, revision, version, host, lease, hold }
     }

@@ -46,7 +46,7 @@ pub fn declare(mut program: Program) -> Program {
         };
         let failing = format!("{}(D, failsafe) if {name}(D)", program.relations[output].name);
         program.rules.push(rule(flags, &[], format!("{name}(D) if a required reading behind a state is missing")));
-        program.rules.push(rule(output, &[Expr::number(Number::ZERO)], failing));
+        program.rules.push(rule(output, &vec![Expr::number(Number::ZERO); columns.len() - 1], failing));
         program.relations.push(Relation {
             name,
             kind: Kind::View,

@@ -71,7 +71,7 @@ impl<'a> Ground<'a> {
     pub fn new(skeleton: Skeleton<'a>) -> Result<Self, Diagnostic> {
         let program = skeleton.program;
         let is_a_timers =
-            |it: &Relation| matches!(it.role, Role::Commands { state } if program.relations[state].role == Role::Timer);
+            |it: &Relation| matches!(it.role, Role::Commands { state } if program.relations[state].is_timer());
         let mut ground = Ground {
             skeleton,
             families: Vec::new(),

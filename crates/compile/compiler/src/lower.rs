@@ -5,8 +5,8 @@ use std::sync::Arc;
 use poletop_engine::Evaluator;
 use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role};
 use poletop_plan::{
-    CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Shape,
-    StateColumn, StateKind, StateSpec, Step, TimerTest, View,
+    CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Repeats, Shape,
+    StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -18,7 +18,8 @@ use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
 use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
-use crate::syntax::{measured, read_by};
+use crate::slices::hash;
+use crate::syntax::measured;
 use crate::tree::Position;
 use crate::{fallback, lanes, limits};
 
@@ -32,10 +33,8 @@ pub struct Lowering<'a> {
     columns: Vec<Arc<[Arc<str>]>>,
     /// For the commands of each state.
     states: Vec<Option<Arc<StateSpec>>>,
-    /// Whether each is an `optional` input, or is derived from one.
-    reads_optional: Vec<bool>,
-    /// Whether an output that is declared `hold` could depend on each.
-    is_held: Vec<bool>,
+    /// For each output that is declared `hold`.
+    repeats: Vec<Option<Repeats>>,
     shapes: Shapes,
 }
 
@@ -61,8 +60,7 @@ impl<'a> Lowering<'a> {
         let columns =
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
-        let reads_optional = reading_optional(ground.skeleton.program);
-        let is_held = read_by(ground.skeleton.program, |it| it.role == Role::Hold, true);
+        let repeats = (0..relations.len()).map(|it| repeats(ground.skeleton.program, it)).collect();
         Lowering {
             ground,
             site_list,
@@ -71,8 +69,7 @@ impl<'a> Lowering<'a> {
             names,
             columns,
             states,
-            reads_optional,
-            is_held,
+            repeats,
             shapes: Shapes::default(),
         }
     }
@@ -138,7 +135,6 @@ impl<'a> Lowering<'a> {
         let numbering = Numbering::new(scope, local, children);
         let (setpoints, views): (Vec<usize>, Vec<usize>) =
             local.wanted.iter().partition(|cell| ground.relation(id(cell)).kind.is_output());
-        let is_held = |relation: usize| self.is_held[relation] && self.reads_optional[relation];
         let fields = |crossings: &[Crossing], cell: &dyn Fn(usize, &Crossing) -> CellId| {
             let field = |(at, it): (usize, &Crossing)| Field {
                 cell: cell(at, it),
@@ -147,7 +143,6 @@ impl<'a> Lowering<'a> {
                 unread: it.unread,
                 lane: 0,
                 is_timed: it.is_timed,
-                is_held: is_held(ground.family(id(&it.cell)).relation),
             };
             crossings.iter().enumerate().map(field).collect()
         };
@@ -160,7 +155,7 @@ impl<'a> Lowering<'a> {
         let mut steps =
             Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new(), tests: Vec::new() };
         let circuit = Circuit {
-            optional: inputs.iter().map(|input| input.is_optional).collect(),
+            optional: local.readings.iter().map(|cell| !ground.relation(id(cell)).marks_when_missing()).collect(),
             reading_ranges: local.readings.iter().map(|cell| ground.family(id(cell)).ranges.clone()).collect(),
             constants: numbering.constants.iter().map(|&cell| scope.constants[cell].clone()).collect(),
             children: children.iter().enumerate().map(child).collect(),
@@ -201,7 +196,6 @@ impl<'a> Lowering<'a> {
             lane: 0,
             is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },
             is_timed: self.ground.is_timed(cell),
-            is_held: self.is_held[relation],
             is_scheduled: self.ground.relation(cell).role == Role::Schedule,
         }
     }
@@ -210,11 +204,12 @@ impl<'a> Lowering<'a> {
         let relation = self.ground.family(cell).relation;
         let (named, kind) = match (self.ground.relation(cell).role, &self.states[relation]) {
             (Role::Commands { state }, Some(spec)) if spec.is_timer() => {
-                let spec = StateSpec { kind: StateKind::TimerOf(atoms.timed_by(cell)), ..StateSpec::clone(spec) };
+                let kind = StateKind::Timer { atom: atoms.timed_by(cell), is_afresh: spec.is_afresh() };
+                let spec = StateSpec { kind, ..StateSpec::clone(spec) };
                 (state, OutputKind::State(Arc::new(spec)))
             }
             (Role::Commands { state }, Some(spec)) => (state, OutputKind::State(spec.clone())),
-            (Role::Hold, _) => (relation, OutputKind::Hold { reads_optional: self.reads_optional[relation] }),
+            (Role::Hold, _) => (relation, OutputKind::Hold(self.repeats[relation].expect("it is declared `hold`"))),
             _ => (relation, OutputKind::Leased { failsafe: self.failsafes[relation][self.ground.row(cell) as usize] }),
         };
         Output { device: self.device(cell), name: self.names[named].clone(), kind }
@@ -226,17 +221,18 @@ impl<'a> Lowering<'a> {
     }
 }
 
-fn reading_optional(program: &Program) -> Vec<bool> {
-    let mut reads = Vec::from_iter(program.relations.iter().map(|it| it.kind == Kind::Input { optional: true }));
-    let mut has_spread = true;
-    while std::mem::take(&mut has_spread) {
-        for rule in &program.rules {
-            if !reads[rule.head] && rule.reads().any(|atom| reads[atom.relation]) {
-                (reads[rule.head], has_spread) = (true, true);
-            }
-        }
+/// `None` unless the relation is an output that is declared `hold`.
+fn repeats(program: &Program, output: usize) -> Option<Repeats> {
+    let relation = Some(&program.relations[output]).filter(|it| it.role == Role::Hold)?;
+    if relation.is_numbered() {
+        return Some(Repeats::ByNumber);
     }
-    reads
+    if program.frailty_behind(output).is_some() {
+        return Some(Repeats::IfNotShown);
+    }
+    let states = program.inputs_behind(output).into_iter().map(|it| &program.relations[it]).filter(|it| it.is_state());
+    let digest = |state: &Relation| hash(&(&state.name, Vec::from_iter(state.columns.iter().map(|it| &it.name))));
+    Some(Repeats::AfterAGap { memory: states.map(digest).fold(0, u64::wrapping_add) as u32 })
 }
 
 /// The state that these commands are for, if they are a state's.
@@ -248,7 +244,7 @@ fn state_spec(relations: &[Relation], commands: &Relation) -> Option<StateSpec> 
     };
     let kind = match relations[state].role {
         Role::State { kept: true } => StateKind::Kept,
-        Role::Timer => StateKind::Timer,
+        Role::Timer { is_afresh, .. } => StateKind::Timer { atom: TimedAtom::NEVER, is_afresh },
         _ => StateKind::Plain,
     };
     Some(StateSpec { columns: relations[state].columns[1..].iter().map(column).collect(), kind })
@@ -350,7 +346,7 @@ impl Steps<'_> {
         let (ground, scope, numbering) = (self.ground, self.scope, self.numbering);
         let id = |cell: CellId| scope.cells[cell as usize].id;
         for cells in task.derivations.iter().map(|&at| &scope.derivations.items[at as usize].cells) {
-            for &timer in cells.iter().filter(|&&cell| ground.relation(id(cell)).role == Role::Timer) {
+            for &timer in cells.iter().filter(|&&cell| ground.relation(id(cell)).is_timer()) {
                 let timed = ground.skeleton.program.timed_by(ground.family(id(timer)).relation);
                 let is_its_atom = |cell| {
                     Some(ground.family(id(cell)).relation) == timed && ground.key(id(cell)) == ground.key(id(timer))

@@ -13,7 +13,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use poletop_language::Role;
 use poletop_plan::{Derivation, FEWEST_PACKED, Fold};
 
 use crate::cost::constants::{
@@ -365,7 +364,7 @@ impl<'a> Placer<'a> {
 }
 
 fn timed_derivations(ground: &Ground, scope: &Scope) -> Vec<bool> {
-    let is_timer = |&cell: &u32| ground.relation(scope.cells[cell as usize].id).role == Role::Timer;
+    let is_timer = |&cell: &u32| ground.relation(scope.cells[cell as usize].id).is_timer();
     let of_cell = |cell: usize| {
         let is_timed = ground.is_timed(scope.cells[cell].id);
         scope.derivations[cell].iter().map(move |derivation| is_timed || derivation.cells.iter().any(is_timer))

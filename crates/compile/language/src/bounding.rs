@@ -83,7 +83,7 @@ impl Program {
 
     /// The same of states.
     pub(crate) fn loose_latches(&self) -> Vec<(RuleId, RelationId)> {
-        self.loose_rules(&OwnRows::of_all(self), |it| is_a_bounding_state(it) && it.role != Role::Timer)
+        self.loose_rules(&OwnRows::of_all(self), |it| is_a_bounding_state(it) && !it.is_timer())
     }
 
     fn loose_rules(&self, own: &OwnRows, is_a_cause: fn(&Relation) -> bool) -> Vec<(RuleId, RelationId)> {

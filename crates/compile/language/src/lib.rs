@@ -8,11 +8,13 @@ use std::sync::Arc;
 pub mod belonging;
 mod bounding;
 mod checks;
+mod dependence;
 mod diagnostic;
 mod files;
 mod grid;
 pub mod leave;
 mod program;
+mod repeats;
 mod source;
 mod syntax;
 mod unfolding;
@@ -26,6 +28,7 @@ pub use grid::{
 };
 pub use poletop_number::{Bounds, Fault, Number};
 pub use program::*;
+pub use repeats::Frailty;
 pub use source::{Source, Span};
 
 /// The output that bounds a device's power.

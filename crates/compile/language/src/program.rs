@@ -85,7 +85,7 @@ impl Program {
 
     /// For a timer, the relation that it times. Its rule for `rate` has no other atom.
     pub fn timed_by(&self, timer: RelationId) -> Option<RelationId> {
-        let commands = self.commands_of(timer).filter(|_| self.relations[timer].role == Role::Timer)?;
+        let commands = self.commands_of(timer).filter(|_| self.relations[timer].is_timer())?;
         let counting = self.rules.iter().find(|rule| rule.head == commands && rule.negated.is_empty())?;
         Some(counting.atoms.first()?.relation)
     }
@@ -93,7 +93,7 @@ impl Program {
     /// Whether the rule tests this atom with `for`.
     pub fn is_timed_in(&self, rule: &Rule, atom: &Atom) -> bool {
         let is_its_timer = |other: &Atom| {
-            self.relations[other.relation].role == Role::Timer
+            self.relations[other.relation].is_timer()
                 && atom.terms == other.terms[..1]
                 && self.timed_by(other.relation) == Some(atom.relation)
         };
@@ -104,6 +104,11 @@ impl Program {
     pub fn commands_behind(&self, state: RelationId) -> Option<RelationId> {
         let relation = &self.relations[state];
         (matches!(relation.role, Role::State { .. }) && !relation.stands).then(|| self.commands_of(state))?
+    }
+
+    /// If this rule is implied, and faults for want of a timer: the atom that finds that missing.
+    pub fn missing_timer(&self, rule: RuleId) -> Option<&Atom> {
+        self.rules[rule].negated.iter().find(|atom| self.relations[atom.relation].is_timer())
     }
 
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
@@ -159,7 +164,12 @@ pub enum Role {
     /// An input that operators give ahead, for spans of time. The gateway offers the present row.
     Schedule,
     /// The hidden state of a `for`, which counts for how long a relation has held.
-    Timer,
+    Timer {
+        /// A fault starts it again. Otherwise it is missing until it can tell whether it has ended.
+        is_afresh: bool,
+        /// No view tests it. While it is missing it then marks nothing, and implied rules fault wherever it could matter.
+        is_direct: bool,
+    },
     /// The hidden output that holds a state's candidates. It has the state's columns and then one more, which is 0
     /// for a `rate` and 1 for a `next`. The two kinds share a relation because a mark on either stops both.
     Commands {
@@ -176,7 +186,20 @@ impl Relation {
     }
 
     pub fn is_state(&self) -> bool {
-        matches!(self.role, Role::State { .. } | Role::Timer)
+        matches!(self.role, Role::State { .. } | Role::Timer { .. })
+    }
+
+    pub fn is_timer(&self) -> bool {
+        matches!(self.role, Role::Timer { .. })
+    }
+
+    pub fn is_a_direct_timer(&self) -> bool {
+        matches!(self.role, Role::Timer { is_direct: true, .. })
+    }
+
+    /// Whether it is an input whose missing reading marks all that could depend on it.
+    pub fn marks_when_missing(&self) -> bool {
+        self.kind == Kind::Input { optional: false } && !self.is_a_direct_timer()
     }
 
     /// Whether it is an output that is written to equipment, and not the commands of a state.
@@ -189,7 +212,7 @@ impl Relation {
         match self.role {
             Role::Alarm => "alarm",
             Role::Schedule => "schedule",
-            Role::State { .. } | Role::Timer => "state",
+            Role::State { .. } | Role::Timer { .. } => "state",
             _ => self.kind.noun(),
         }
     }
@@ -307,7 +330,7 @@ pub struct Rule {
     pub comparisons: Vec<Comparison>,
     pub variables: Vec<Variable>,
     pub span: Span,
-    /// The text of a rule that nobody wrote: one of the two that `for` stands for, or an unfolding.
+    /// The text of a rule that nobody wrote: one that `for` stands for, or an unfolding.
     pub implied: Option<String>,
     /// A binding of an unfolding that faults gives no row, and nothing more. The rule that was written deals with the fault.
     pub is_unfolded: bool,

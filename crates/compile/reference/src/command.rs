@@ -14,6 +14,8 @@ pub enum Command {
     Set(Number),
     Next(Vec<Number>),
     Rate(Vec<Number>),
+    /// A value with its number.
+    Numbered(Number, Number),
 }
 
 impl<'p> Run<'_, 'p> {
@@ -42,6 +44,10 @@ impl<'p> Run<'_, 'p> {
         match (program.relations[output].role, choose(program, &self.tables, output, device)) {
             (Role::Hold | Role::Commands { .. }, Err(Undecided::NoCandidate)) => Command::Hold,
             (Role::Commands { .. }, _) => self.state_command(output, device),
+            (_, Ok(value)) if program.relations[output].is_numbered() => {
+                let table = &self.tables[output];
+                Command::Numbered(value, table.rows[table.matching(&[0], &[Cell::Text(device)])[0]][2].number())
+            }
             (_, Ok(value)) => Command::Set(value),
             (_, Err(_)) => Command::Failsafe,
         }
@@ -82,6 +88,9 @@ impl<'p> Run<'_, 'p> {
                     let state = &program.relations[state];
                     state.columns[1..].iter().map(|column| format!("{}.{}", state.name, column.name)).collect()
                 }
+                _ if relation.is_numbered() => {
+                    vec![relation.name.clone(), format!("{}.number", relation.name)]
+                }
                 _ => vec![relation.name.clone()],
             };
             for device in self.reference.devices(output) {
@@ -90,9 +99,14 @@ impl<'p> Run<'_, 'p> {
                 let (values, source) = match self.command_of(output, device) {
                     Command::Failsafe => (Vec::from_iter(failsafe.map(bounded)), "failsafe"),
                     // An override never actuates an output that is declared `hold`, but it withholds what it does not allow.
-                    Command::Set(value) if failsafe.is_none() && bounded(value) != value => (Vec::new(), "failsafe"),
+                    Command::Set(value) | Command::Numbered(value, _)
+                        if failsafe.is_none() && bounded(value) != value =>
+                    {
+                        (Vec::new(), "failsafe")
+                    }
                     Command::Hold => (Vec::new(), "hold"),
                     Command::Set(value) => (vec![bounded(value)], "rule"),
+                    Command::Numbered(value, number) => (vec![value, number], "rule"),
                     Command::Next(values) => (values, "next"),
                     Command::Rate(values) => (values, "rate"),
                 };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::{Fault, Number, RelationId, RuleId, Value};
+use poletop_language::{Atom, Fault, Number, RelationId, RuleId, Term, Value};
 
 use crate::run::Mark;
 use crate::table::Cell;
@@ -71,10 +71,17 @@ impl<'p> Run<'_, 'p> {
                 return Some(Explanation::MissingReading { input, device: device.into() });
             }
             (Some(Mark::Fault(faulted)), _) => {
-                let variables = faulted.variables.clone();
+                let (program, variables) = (self.reference.program, faulted.variables.clone());
+                if let Some(Atom { relation, terms, .. }) = program.missing_timer(faulted.rule)
+                    && let Term::Variable(timed) = terms[0]
+                    && let name = &program.rules[faulted.rule].variables[timed].name
+                    && let Some((_, Value::Text(device))) = variables.iter().find(|it| it.0 == *name)
+                {
+                    return Some(Explanation::MissingReading { input: *relation, device: device.to_string() });
+                }
                 return Some(Explanation::Fault { rule: faulted.rule, fault: faulted.fault, variables });
             }
-            (None, Command::Set(value)) => Some(value),
+            (None, Command::Set(value) | Command::Numbered(value, _)) => Some(value),
             (None, Command::Next(values) | Command::Rate(values)) => values.first().copied(),
             (None, Command::Hold | Command::Failsafe) => None,
         };

@@ -22,7 +22,7 @@ impl Run<'_, '_> {
     }
 
     /// Every `at_most` comes after every `at_least`, and so wins.
-    pub(crate) fn bounded(&self, output: &str, device: &str, value: Number) -> Number {
+    pub fn bounded(&self, output: &str, device: &str, value: Number) -> Number {
         let its = self.overrides.iter().filter(|it| it.output == output && it.devices.contains(device));
         let raised = its.clone().filter_map(|it| it.at_least).fold(value, Number::max);
         its.filter_map(|it| it.at_most).fold(raised, Number::min)

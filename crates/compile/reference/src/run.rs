@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use poletop_language::{Kind, Number, OwnBounds, Readings, RelationId, Role, Row, Take};
+use poletop_language::{Kind, Number, OwnBounds, Readings, RelationId, Row, Take};
 
 use crate::derive::{Derivation, Faulted};
 use crate::table::{Cell, Tables};
@@ -54,7 +54,7 @@ impl<'p> Reference<'p> {
         let mut derivation = Derivation::new(self.statics.clone());
         let mut marks = Vec::new();
         for (input, relation) in self.program.relations.iter().enumerate() {
-            let Kind::Input { optional } = relation.kind else { continue };
+            let Kind::Input { .. } = relation.kind else { continue };
             let table = Arc::make_mut(&mut derivation.tables[input]);
             let heard = readings.inputs.get(&relation.name);
             for device in self.devices(input) {
@@ -62,8 +62,8 @@ impl<'p> Reference<'p> {
                     Some(values) => table.insert(
                         [Cell::Text(device)].into_iter().chain(values.iter().copied().map(Cell::Number)).collect(),
                     ),
-                    None if optional => {}
-                    None => marks.push(Mark::Missing { input, device }),
+                    None if relation.marks_when_missing() => marks.push(Mark::Missing { input, device }),
+                    None => {}
                 }
             }
         }
@@ -76,8 +76,10 @@ impl<'p> Reference<'p> {
         }
         marks.extend(derivation.faults.into_iter().map(Mark::Fault));
         // A timer goes missing when its atom does, so it is the last thing to blame.
-        let is_a_timer = |input: &RelationId| self.program.relations[*input].role == Role::Timer;
-        marks.sort_by_key(|mark| matches!(mark, Mark::Missing { input, .. } if is_a_timer(input)));
+        marks.sort_by_key(|mark| match mark {
+            Mark::Missing { input, .. } => self.program.relations[*input].is_timer(),
+            Mark::Fault(faulted) => self.program.missing_timer(faulted.rule).is_some(),
+        });
         let missing = |mark: &Mark<'p>| match mark {
             Mark::Missing { input, device } => self.skeleton.node(*input, &[Cell::Text(device)]),
             Mark::Fault(_) => None,

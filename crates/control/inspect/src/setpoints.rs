@@ -93,7 +93,7 @@ impl Output {
         // Such an output keeps its last value whatever happens, so only the last command tells how it is doing.
         if matches!(self.kind, OutputKind::Hold { .. }) {
             standing.source = match obeyed.as_ref().map(|obeyed| &obeyed.command) {
-                Some(Command::Set(_)) => Source::Rule,
+                Some(Command::Set(_) | Command::Numbered(..)) => Source::Rule,
                 Some(Command::Hold) => Source::Hold,
                 Some(_) => Source::Failsafe,
                 None => Source::Lapsed,

@@ -140,7 +140,9 @@ fn setpoints(reference: &Reference, run: &Run) -> Setpoints {
     for (id, output) in reference.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Hold) {
         for device in reference.devices(id) {
             let value = match run.command(&output.name, device) {
-                Some(Command::Set(value)) => Some(Computed { value: value.to_f64(), source: api::Source::Rule }),
+                Some(Command::Set(value) | Command::Numbered(value, _)) => {
+                    Some(Computed { value: value.to_f64(), source: api::Source::Rule })
+                }
                 _ => None,
             };
             all.insert((output.name.clone(), device.to_owned()), value);

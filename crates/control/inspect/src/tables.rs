@@ -92,7 +92,7 @@ pub fn split_command(command: &Command) -> (CommandKind, &[Number]) {
     match command {
         Command::Failsafe => (CommandKind::Failsafe, &[]),
         Command::Hold => (CommandKind::Hold, &[]),
-        Command::Set(value) => (CommandKind::Set, std::slice::from_ref(value)),
+        Command::Set(value) | Command::Numbered(value, _) => (CommandKind::Set, std::slice::from_ref(value)),
         Command::Next(values) => (CommandKind::Next, values),
         Command::Rate(values) => (CommandKind::Rate, values),
     }

@@ -308,6 +308,7 @@ fn as_planned(command: poletop_reference::Command) -> Command {
         poletop_reference::Command::Failsafe => Command::Failsafe,
         poletop_reference::Command::Hold => Command::Hold,
         poletop_reference::Command::Set(value) => Command::Set(value),
+        poletop_reference::Command::Numbered(value, number) => Command::Numbered(value, number),
         poletop_reference::Command::Next(values) => Command::Next(values.into()),
         poletop_reference::Command::Rate(values) => Command::Rate(values.into()),
     }

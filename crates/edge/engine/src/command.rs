@@ -1,7 +1,7 @@
 //! The two ends of a circuit: from a reading to its cell, and from an output's cell to its command.
 
 use poletop_number::{Bounds, Number};
-use poletop_plan::{Cell, Circuit, Command, OutputKind, Word};
+use poletop_plan::{Cell, Circuit, Command, OutputKind, Repeats, Word};
 use smallvec::SmallVec;
 
 /// The cell of one input. A reading with the wrong number of values, or with one outside its range, is missing.
@@ -12,11 +12,6 @@ pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) 
         _ if circuit.optional[input] => Cell::default(),
         _ => Cell::mark(),
     }
-}
-
-/// Whether this input is optional, and these words are no reading of it.
-pub fn is_unread(circuit: &Circuit, input: usize, words: Option<&[Word]>) -> bool {
-    circuit.optional[input] && !words.is_some_and(|words| is_reading(circuit, input, words))
 }
 
 fn is_reading(circuit: &Circuit, input: usize, words: &[Word]) -> bool {
@@ -36,6 +31,10 @@ pub fn command(kind: &OutputKind, candidates: &Cell) -> Command {
         _ if candidates.marked => None,
         (OutputKind::Hold { .. } | OutputKind::State(_), 0) => Some(Command::Hold),
         (OutputKind::State(_), _) => state_command(candidates),
+        (OutputKind::Hold(Repeats::ByNumber), 1) => {
+            let [value, number] = [0, 1].map(|at| Number::try_from(candidates.words[at]).ok());
+            value.zip(number).map(|(value, number)| Command::Numbered(value, number))
+        }
         (_, 1) => Number::try_from(candidates.words[0]).ok().map(Command::Set),
         _ => None,
     };

@@ -20,7 +20,7 @@ mod soundness;
 mod timed;
 
 pub use bands::{Allowances, Bands};
-pub use command::{is_unread, is_within};
+pub use command::is_within;
 pub use dependents::dependents;
 pub use derive::{bind, known_column};
 pub use evaluator::Evaluator;

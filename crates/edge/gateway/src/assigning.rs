@@ -9,6 +9,7 @@ use poletop_plan::{
 use poletop_protocol::message::{Age, Narrowing};
 
 use crate::leaf::Leaf;
+use crate::outputs::Right;
 use crate::{Gateway, rollout};
 
 fn outputs_of(assignment: &Assignment) -> impl Iterator<Item = &Output> {
@@ -140,6 +141,10 @@ impl Gateway {
             self.hosts.outputs_since = assignment.revision;
         }
         self.devices.follow(&assignment, out);
+        let before =
+            self.assignment.as_ref().map_or(Revision(assignment.revision.0.saturating_sub(1)), |it| it.revision);
+        let was_serving = |device: &_| self.permits.right(device, before, out) == Right::Write;
+        self.devices.states.blind_new_timers(assignment.revision, was_serving, out.disk.saved());
         for leaf in &mut self.leaves {
             let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));
             leaf.follow(now, is_current, &assignment);

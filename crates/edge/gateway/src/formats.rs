@@ -49,6 +49,7 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         commands: all(old.commands, command)?,
         directives: all(old.directives, directive)?,
         booklet: old.schedules.map(booklet),
+        ended_timers: Default::default(),
         silent: old.silent.into_iter().collect(),
         left: all(old.left, debt)?,
         doubted: all(old.doubted, debt)?,

@@ -35,22 +35,46 @@ pub type OutputName = (DeviceName, Arc<str>);
 /// Whether an output of a device is one that cannot be read back.
 pub type IsWriteOnly = Box<dyn Fn(&DeviceName, &str) -> bool + Send>;
 
-/// What an output was sent before it entered service here.
+/// A command, as its [record](SentCommand) has it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Given {
+    pub value: Number,
+    pub number: Option<Number>,
+    pub is_interrupted: bool,
+}
+
+impl Given {
+    pub fn of(value: Number, number: Option<Number>) -> Given {
+        Given { value, number, is_interrupted: false }
+    }
+}
+
+/// What an output is recorded to have been sent.
 #[derive(Clone, Copy, Debug)]
 pub struct Recalled {
     /// The last command that is known, unless that has ended.
-    pub last: Option<(Number, Earlier)>,
+    pub last: Option<(Given, Earlier)>,
     /// Whether others may have been sent since.
     pub is_lost: bool,
 }
 
 impl Recalled {
-    /// What has become of the command with this value, which the rules give.
-    pub fn outcome_of(&self, value: Number) -> Earlier {
+    /// What has become of this command, which the rules give.
+    pub fn outcome_of(&self, given: Given) -> Earlier {
         let unknown = Earlier { sending: Sending { delivery: Delivery::Unknown, place: None }, is_moved: false };
         // A lost command may have undone the last that is known. Only an operator's order to send it is newer than the loss.
         let is_newest = |earlier: Earlier| !self.is_lost || earlier.sending.delivery == Delivery::Failed;
-        self.last.filter(|&(last, earlier)| last == value && is_newest(earlier)).map_or(unknown, |(_, earlier)| earlier)
+        match self.last.filter(|&(last, earlier)| last.value == given.value && is_newest(earlier)) {
+            Some((last, earlier))
+                if !last.is_interrupted && last.number.zip(given.number).is_none_or(|(old, new)| old == new) =>
+            {
+                earlier
+            }
+            Some((_, earlier)) => {
+                Earlier { sending: Sending { delivery: Delivery::Unknown, ..earlier.sending }, ..earlier }
+            }
+            None => unknown,
+        }
     }
 }
 
@@ -64,18 +88,34 @@ pub fn recall(device: &DeviceName, output: &str, out: &Outside) -> Option<Recall
     let last = record.in_force.map(|(value, sending, gateway)| {
         let is_moved = ![NodeId::of(&out.name), SentCommand::BEFORE_A_REMOVAL].contains(&gateway);
         let delivery = if sending.delivery == Delivery::Pending { Delivery::Unknown } else { sending.delivery };
-        (value, Earlier { sending: Sending { delivery, ..sending }, is_moved })
+        let given = Given { value, number: record.number, is_interrupted: record.is_interrupted };
+        (given, Earlier { sending: Sending { delivery, ..sending }, is_moved })
     });
     Some(Recalled { last, is_lost: record.later == Later::Lost }).filter(|it| it.is_lost || it.last.is_some())
 }
 
 /// Takes the place of what [`recall`] gives.
-pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sending)>, out: &mut Outside) {
+pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Given, Sending)>, out: &mut Outside) {
     let (me, before) = (NodeId::of(&out.name), find(&out.disk.saved().commands, device, output));
-    let in_force = sent.map(|(value, sending)| (value, sending, me));
-    if before.and_then(|it| it.in_force) != in_force || before.is_some_and(|it| it.later == Later::Lost) {
-        let (device, output) = (device.clone(), output.clone());
-        save(SentCommand { device, output, stamp: 0, in_force, later: Later::OnDiskOf(me) }, out);
+    let mut record = SentCommand::none(device.clone(), output.clone(), 0, Later::OnDiskOf(me));
+    if let Some((Given { value, number, is_interrupted }, sending)) = sent {
+        (record.in_force, record.number, record.is_interrupted) = (Some((value, sending, me)), number, is_interrupted);
+    }
+    let told = |it: &SentCommand| it.in_force.map(|in_force| (in_force, it.number, it.is_interrupted));
+    if before.and_then(told) != told(&record) || before.is_some_and(|it| it.later == Later::Lost) {
+        save(record, out);
+    }
+}
+
+/// Changes the record of the output's command in force, if there is one.
+pub fn amend(device: &DeviceName, output: &str, change: impl FnOnce(&mut SentCommand), out: &mut Outside) {
+    let Some(before) = find(&out.disk.saved().commands, device, output).filter(|it| it.in_force.is_some()) else {
+        return;
+    };
+    let mut record = before.clone();
+    change(&mut record);
+    if record != *before {
+        save(record, out);
     }
 }
 
@@ -100,7 +140,7 @@ pub fn overwrite(device: &DeviceName, output: &Arc<str>, out: &mut Outside) {
         return note(device, output, None, out);
     }
     let (device, output) = (device.clone(), output.clone());
-    let ended = SentCommand { device, output, stamp: UNDATED, in_force: None, later: Later::None };
+    let ended = SentCommand::none(device, output, UNDATED, Later::None);
     if ended.is_news_to(&out.disk.saved().commands) {
         out.disk.change(|saved| ended.merge_into(&mut saved.commands));
     }
@@ -200,7 +240,8 @@ impl Witness {
         let last = find(&out.disk.saved().commands, &device, &output);
         let is_lost = self.lacks_a_record || last.is_some_and(|it| it.later == Later::Lost);
         let later = if is_lost { Later::Lost } else { Later::OnDiskOf(me) };
-        save(SentCommand { in_force: last.and_then(|it| it.in_force), device, output, stamp: 0, later }, out);
+        let last = last.cloned().unwrap_or_else(|| SentCommand::none(device, output, 0, later));
+        save(SentCommand { later, ..last }, out);
         self.opened.insert(name, out.now);
     }
 
@@ -272,9 +313,9 @@ impl Gateway {
     pub fn handle_delivery(&mut self, device: &DeviceName, output: &Arc<str>, version: u64, sending: Sending) {
         let (witness, out, is_pending) =
             (&mut self.permits.witness, &mut self.out, sending.delivery == Delivery::Pending);
-        let value = self.devices.outputs.command_with(device, output, version);
-        let Some(value) = value.filter(|_| !(is_pending && witness.is_stopped)) else { return };
-        note(device, output, (sending.delivery != Delivery::Failed).then_some((value, sending)), out);
+        let given = self.devices.outputs.command_with(device, output, version);
+        let Some(given) = given.filter(|_| !(is_pending && witness.is_stopped)) else { return };
+        note(device, output, (sending.delivery != Delivery::Failed).then_some((given, sending)), out);
         if is_pending {
             let pending = Pending { version, sending, edition: out.disk.needed() };
             witness.pending.insert((device.clone(), output.clone()), pending);

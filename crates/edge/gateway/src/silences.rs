@@ -5,8 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_plan::{Assignment, Input};
-use poletop_protocol::Absence;
+use poletop_plan::{Assignment, Input, NodeId};
 use poletop_protocol::budget::Budget;
 
 use crate::devices::Devices;
@@ -48,5 +47,5 @@ impl Saved {
 }
 
 fn name(input: &Input) -> u32 {
-    Absence::of_reading(input).name()
+    NodeId::of(&format!("{} {}", input.name, input.device)).0 as u32
 }

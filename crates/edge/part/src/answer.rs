@@ -8,7 +8,7 @@ use std::sync::Arc;
 use poletop_plan::{CellId, Lane, Revision};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Strays, Trace, Unread, Waypoint};
+use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Strays, Trace, Waypoint};
 use smallvec::{SmallVec, smallvec};
 
 use crate::below::{Below, Kind};
@@ -47,7 +47,6 @@ pub struct Basis {
     rewired_after: Revision,
     shares_rows: bool,
     strayed_without: u32,
-    unread: Unread,
     watched: Option<Instant>,
     restarted: Option<Instant>,
     news: u32,
@@ -131,11 +130,9 @@ impl Computation {
         self.circuit.load(view_of, node);
         let id = node.next_number();
         self.down.partial.follow_answer(rules, view_of, parent);
-        let known = self.circuit.evaluator.cells();
-        self.down.ramping.follow_places((|it| &it.ramping, Vec::new()), (rules, known), view_of, parent);
         let own = self.circuit.premature_steps(views, above, false, now);
-        self.down.premature.follow_places((|it| &it.premature, own), (rules, &[]), view_of, parent);
-        self.down.strays.follow_places((|it| &it.strays.places, Vec::new()), (rules, &[]), view_of, parent);
+        self.down.premature.follow_places((|it| &it.premature, own), rules, view_of, parent);
+        self.down.strays.follow_places((|it| &it.strays.places, Vec::new()), rules, view_of, parent);
 
         let orphaned = if rules.depth > 0 && !rules.are_a_gateways() { Frame::ORPHANED } else { 0 };
         let (mut oldest, mut news, mut coverage) = match above {
@@ -156,10 +153,6 @@ impl Computation {
         if own.has_refused {
             node.note_malformed();
         }
-        let unread_above = above.iter().flat_map(|frame| frame.unread.within(|lane| lane < rules.depth));
-        let unread: Unread =
-            unread_above.chain(own.unread.within(|lane| lane == rules.depth || parent.is_none())).collect();
-        self.down.fallible.follow_lacks((rules, self.circuit.evaluator.cells()), &unread, view_of, parent);
         let views_up = || rules.circuit.to_parent.iter().map(|field| view_of(field.lane));
         if self.has_own_lane() || parent.is_none() {
             // The parent has counted what we told it that we lack. A gateway compares these counts from site to site.
@@ -210,7 +203,6 @@ impl Computation {
             rewired_after,
             shares_rows,
             strayed_without,
-            unread,
             watched,
             restarted,
             news,
@@ -251,12 +243,9 @@ impl Computation {
     /// All that the last pass down says of these cells, but for their contents.
     pub(crate) fn frame_about(&self, cells: impl Iterator<Item = CellId> + Clone, basis: &Basis) -> Frame {
         Frame {
-            unread: basis.unread.clone(),
             partial: self.down.partial.of_cells(cells.clone()),
             premature: self.down.premature.of_cells(cells.clone()),
-            strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells.clone())),
-            fallible: self.down.fallible.of_cells(cells.clone()),
-            ramping: self.down.ramping.of_cells(cells),
+            strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells)),
             watched: basis.watched.map(|until| Since::new(until, basis.oldest)),
             restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
             left_for: basis.left_for,

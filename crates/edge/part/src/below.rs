@@ -1,9 +1,6 @@
 //! Those that a part takes frames from: a controller's children and gateways, or a gateway's own devices.
 
-use std::collections::BTreeSet;
-
 use poletop_plan::{Child, Duty, Lane, Part};
-use poletop_protocol::Absence;
 
 pub struct Below {
     pub kind: Kind,
@@ -12,8 +9,6 @@ pub struct Below {
     timed_lanes: u32,
     /// How many gateways it stands for.
     pub gateways: u32,
-    /// What its silence hides from outputs that are declared `hold`.
-    pub hidden: Vec<(Lane, Absence)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,27 +23,24 @@ impl Below {
     pub fn of_part(part: &Part) -> Vec<Below> {
         let (of_sites, of_gateways) = part.circuit.children.split_at(part.children.len());
         let sent = |child: &'_ Child| Vec::from_iter(child.up.iter().map(|field| (field.lane, field.is_timed)));
-        let sites = part.children.iter().zip(of_sites).map(|(neighbour, child)| {
-            let held = BTreeSet::from_iter(child.up.iter().filter(|field| field.is_held).map(|field| field.lane));
-            let hidden = held.into_iter().map(|lane| (lane, Absence::of_site(neighbour.site))).collect();
-            Below::new(Kind::Site, &sent(child), neighbour.gateways, hidden)
-        });
-        let gateways = part.gateways.iter().zip(of_gateways).map(|(leaf, child)| {
-            let held = leaf.inputs.iter().filter(|it| it.is_held && it.is_optional && it.lane <= part.depth);
-            Below::new(Kind::Gateway, &sent(child), 1, held.map(|it| (it.lane, Absence::of_reading(it))).collect())
-        });
+        let sites = part
+            .children
+            .iter()
+            .zip(of_sites)
+            .map(|(neighbour, child)| Below::new(Kind::Site, &sent(child), neighbour.gateways));
+        let gateways = of_gateways.iter().map(|child| Below::new(Kind::Gateway, &sent(child), 1));
         sites.chain(gateways).collect()
     }
 
     pub fn of_duty(duty: &Duty) -> Below {
-        Below::new(Kind::Devices, &Vec::from_iter(duty.inputs.iter().map(|it| (it.lane, it.is_timed))), 0, Vec::new())
+        Below::new(Kind::Devices, &Vec::from_iter(duty.inputs.iter().map(|it| (it.lane, it.is_timed))), 0)
     }
 
     /// `sent` has the lane of each thing that it sends, and whether that is timed.
-    fn new(kind: Kind, sent: &[(Lane, bool)], gateways: u32, hidden: Vec<(Lane, Absence)>) -> Below {
+    fn new(kind: Kind, sent: &[(Lane, bool)], gateways: u32) -> Below {
         let lanes = sent.iter().fold(0, |bits, &(lane, _)| bits | 1 << lane);
         let timed_lanes = sent.iter().fold(0, |bits, &(lane, is_timed)| bits | u32::from(is_timed) << lane);
-        Below { kind, lanes, timed_lanes, gateways, hidden }
+        Below { kind, lanes, timed_lanes, gateways }
     }
 
     pub fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {

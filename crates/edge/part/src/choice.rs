@@ -49,12 +49,9 @@ impl Computation {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
         self.up.partial.follow_view(rules, view);
-        let known = self.circuit.evaluator.cells_up();
-        self.up.ramping.follow_places((|it| &it.ramping, Vec::new()), (rules, known), |_| view, None);
-        self.up.fallible.follow_lacks((rules, known), &view.unread, |_| view, None);
         let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(rules.depth) + 1], None, true, now);
-        self.up.premature.follow_places((|it| &it.premature, own), (rules, &[]), |_| view, None);
-        self.up.strays.follow_places((|it| &it.strays.places, Vec::new()), (rules, &[]), |_| view, None);
+        self.up.premature.follow_places((|it| &it.premature, own), rules, |_| view, None);
+        self.up.strays.follow_places((|it| &it.strays.places, Vec::new()), rules, |_| view, None);
         // A gateway's choice is one frame of its readings, and none of those is older than in the one before.
         let (id, digest, (route, passed)) = match &view.frames[..] {
             [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, None, (0, Vec::new())),
@@ -68,10 +65,7 @@ impl Computation {
         let cells = || sent.iter().map(|field| field.cell);
         let past = self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default();
         let frame = Frame {
-            unread: view.unread.within(|lane| lane < rules.depth).collect(),
             partial: self.up.partial.of_cells(cells()),
-            ramping: self.up.ramping.of_cells(cells()),
-            fallible: self.up.fallible.of_cells(cells()),
             premature: self.up.premature.of_cells(cells()),
             strays: Strays::new(view.strayed_without(), self.up.strays.of_cells(cells())),
             watched: view.watched_until().map(|until| Since::new(until, view.oldest)),

@@ -3,14 +3,12 @@
 //! An output is *local* if it needs nothing from the parent. Its command comes from a pass down with no answer, and so from the
 //! newest readings, even if those are also on their way up for the sake of other outputs.
 
-use std::collections::BTreeSet;
-
-use poletop_engine::{Evaluator, dependents, is_unread};
+use poletop_engine::{Evaluator, dependents};
 use poletop_plan::{CellId, Circuit, Command, Duty, Input, Lane, Rows};
 use poletop_protocol::past::Spell;
-use poletop_protocol::{Absence, Frame, leaf};
+use poletop_protocol::{Frame, leaf};
 
-use crate::{Basis, Computation, Rules};
+use crate::{Basis, Computation};
 
 /// What one pass down makes of a gateway's outputs.
 pub struct Commands {
@@ -34,7 +32,7 @@ pub struct Order {
 /// By output, whether it is local; and whether any that is not could depend on a reading that stops at the gateway.
 pub fn find_local(duty: &Duty, circuit: &Circuit) -> (Vec<bool>, bool) {
     let reached_from = |sources: Vec<CellId>| {
-        let cells = dependents(circuit, &sources, &[]);
+        let cells = dependents(circuit, &sources);
         circuit.setpoints.iter().map(move |&cell| cells[cell as usize])
     };
     let from_parent = circuit.from_parent.iter().map(|field| field.cell).collect();
@@ -85,34 +83,4 @@ pub fn set_readings(evaluator: &mut Evaluator, inputs: &[Input], lane: Lane, row
     for (input, words) in readings(inputs, rows.unwrap_or(&silence)).filter(|&(input, _)| inputs[input].lane == lane) {
         evaluator.set_reading(input, words.and_then(leaf::numbers).as_deref());
     }
-}
-
-/// The cells of a lane's optional readings that the frame lacks, and that an output which is declared `hold` could depend on.
-pub fn unread_inputs(Rules { inputs, circuit, .. }: &Rules, lane: Lane, frame: Option<&Frame>) -> Vec<CellId> {
-    let silence = Rows::default();
-    let all = readings(inputs, frame.map_or(&silence, |frame| &frame.rows));
-    let held = all.filter(|&(place, _)| inputs[place].is_held && inputs[place].lane == lane);
-    held.filter(|&(place, words)| is_unread(circuit, place, words)).map(|(place, _)| place as CellId).collect()
-}
-
-/// The optional readings that the frame lacks, now or in a timer's past. Only what an output that is declared `hold` could
-/// depend on is named.
-pub fn find_unread(Rules { inputs, circuit, .. }: &Rules, frame: Option<&Frame>) -> Vec<(Lane, Absence)> {
-    let (mut unread, mut gaps, silence) = (Vec::new(), BTreeSet::new(), Rows::default());
-    let is_watched = |input: &Input| input.is_timed && input.is_held && input.is_optional;
-    for lane in BTreeSet::from_iter(inputs.iter().filter(|input| is_watched(input)).map(|input| input.lane)) {
-        let moments = frame.iter().flat_map(|frame| frame.past.of_lane(lane.into()));
-        let past = moments.flat_map(|moment| readings(inputs, &moment.rows));
-        let past = past.filter(|&(place, _)| is_watched(&inputs[place]) && inputs[place].lane == lane);
-        gaps.extend(past.filter(|&(place, words)| is_unread(circuit, place, words)).map(|it| it.0));
-    }
-    for (place, words) in readings(inputs, frame.map_or(&silence, |frame| &frame.rows)) {
-        let input = &inputs[place];
-        if input.is_held && is_unread(circuit, place, words) {
-            unread.push((input.lane, Absence::of_reading(input)));
-        } else if gaps.contains(&place) {
-            unread.push((input.lane, Absence::of_gap_in(input)));
-        }
-    }
-    unread
 }

@@ -107,8 +107,6 @@ pub struct Computation {
 #[derive(Default)]
 struct Direction {
     partial: Partial,
-    ramping: Partial,
-    fallible: Partial,
     premature: Partial,
     strays: Partial,
     routes: Routes,

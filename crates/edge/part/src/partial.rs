@@ -1,11 +1,10 @@
 //! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up, or on an optional state that its gateway
-//! withholds. And in the same way, which could depend on a ramp that has started afresh, on a timer that has yet to hear of a dip, on a state that has done without a site, or on anything that a fault can take from a `hold` output.
+//! withholds. And in the same way, which could depend on a timer that has yet to hear of a dip, or on a state that has done without a site.
 
 use poletop_engine::dependents;
-use poletop_plan::{Cell, CellId, Field, Input, Lane};
-use poletop_protocol::{Frame, Places, Unread};
+use poletop_plan::{CellId, Field, Input, Lane};
+use poletop_protocol::{Frame, Places};
 
-use crate::devices::unread_inputs;
 use crate::{Received, Rules, View};
 
 /// What is given up seldom changes, so this is kept from one pass to the next.
@@ -19,22 +18,21 @@ pub struct Partial {
 impl Partial {
     /// For a pass up.
     pub fn follow_view(&mut self, rules: &Rules, view: &View) {
-        self.follow(rules, below(rules, |_| view), &[]);
+        self.follow(rules, below(rules, |_| view));
     }
 
     /// For a pass down, with a view for each lane.
     pub fn follow_answer<'a>(&mut self, rules: &Rules, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Received>) {
         let mut sources = below(rules, view_of);
         add_fields(&rules.circuit.from_parent, |_| parent, &mut sources);
-        self.follow(rules, sources, &[]);
+        self.follow(rules, sources);
     }
 
-    /// For either pass: these cells of the part's own, and those that its neighbours' frames list in `places`. A rule that the
-    /// `known` cells keep from giving any row depends on nothing.
+    /// For either pass: these cells of the part's own, and those that its neighbours' frames list in `places`.
     pub fn follow_places<'a>(
         &mut self,
         (places, mut sources): (fn(&Frame) -> &Places, Vec<CellId>),
-        (rules, known): (&Rules, &[Cell]),
+        rules: &Rules,
         view_of: impl Fn(Lane) -> &'a View,
         parent: Option<&Received>,
     ) {
@@ -48,31 +46,12 @@ impl Partial {
         sources.extend(inputs.filter(|&(at, input)| is_below(0, input.lane, at)).map(|(at, _)| at as CellId));
         let from_parent = rules.circuit.from_parent.iter().enumerate();
         sources.extend(from_parent.filter(|&(at, _)| has(parent, at)).map(|(_, field)| field.cell));
-        self.follow(rules, sources, known);
+        self.follow(rules, sources);
     }
 
-    /// For [`Frame::fallible`], in either pass. While nothing is `unread` no rule is left out, so that the last pass's result stands.
-    pub fn follow_lacks<'a>(
-        &mut self,
-        (rules, known): (&Rules, &[Cell]),
-        unread: &Unread,
-        view_of: impl Fn(Lane) -> &'a View,
-        parent: Option<&Received>,
-    ) {
-        let (mut sources, known) = (Vec::new(), if unread.size() > 0 { known } else { &[] });
-        for lane in (0..=rules.depth).filter(|&lane| view_of(lane).unread.size() > 0) {
-            let frames = &view_of(lane).frames;
-            let silent = rules.circuit.children.iter().zip(frames).filter(|(_, heard)| heard.is_none());
-            let fields = silent.flat_map(|(child, _)| &child.up).filter(|field| field.lane == lane);
-            sources.extend(fields.map(|field| field.cell));
-            sources.extend(unread_inputs(rules, lane, frames.first().and_then(Option::as_ref).map(|it| &*it.frame)));
-        }
-        self.follow_places((|it| &it.fallible, sources), (rules, known), view_of, parent);
-    }
-
-    fn follow(&mut self, rules: &Rules, sources: Vec<CellId>, known: &[Cell]) {
-        if sources != self.sources || !known.is_empty() {
-            self.cells = if sources.is_empty() { Vec::new() } else { dependents(&rules.circuit, &sources, known) };
+    fn follow(&mut self, rules: &Rules, sources: Vec<CellId>) {
+        if sources != self.sources {
+            self.cells = if sources.is_empty() { Vec::new() } else { dependents(&rules.circuit, &sources) };
             self.sources = sources;
         }
     }

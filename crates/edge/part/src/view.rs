@@ -8,10 +8,10 @@ use poletop_plan::{Lane, Revision, Rows};
 use poletop_protocol::host::Lineup;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
 use poletop_protocol::timing::REMEMBERED;
-use poletop_protocol::{Frame, Instant, Remote, Unread};
+use poletop_protocol::{Frame, Instant, Remote};
 
 use crate::below::{Below, Kind};
-use crate::{Computation, Coverage, Received, Rules, devices};
+use crate::{Computation, Coverage, Received, Rules};
 
 /// What the owner of a computation has from those below it.
 #[derive(Default)]
@@ -32,7 +32,6 @@ pub struct View {
     /// When the oldest reading behind them was taken. Absence is dated like a reading.
     pub oldest: Instant,
     pub coverage: Coverage,
-    pub unread: Unread,
     /// Whether it lacks a frame that it was given, because no readings could have made that.
     pub(crate) has_refused: bool,
     /// The sum of their counts of news, and that of moves.
@@ -67,7 +66,6 @@ impl View {
         let below = &rules.below;
         let Sight { mut frames, departures, mut coverage, depth } = sight;
         let has_refused = refuse_the_incredible(&mut frames, last, rules) > 0;
-        let unread = find_unread(&frames, rules);
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
         if below.iter().any(Below::is_timed) {
             let departure = |place: usize| {
@@ -101,7 +99,7 @@ impl View {
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
         let moves = frames.iter().flatten().map(|heard| heard.frame.moves).fold(0, u16::wrapping_add);
-        View { frames, oldest, coverage, unread, has_refused, news, moves, depth, departed, cuts }
+        View { frames, oldest, coverage, has_refused, news, moves, depth, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its
@@ -215,21 +213,6 @@ fn line_up_lanes(
         line_up(&Vec::from_iter(frames.iter().zip(departed).map(times)), now + Duration::from_millis(1))
     };
     (0..=usize::from(rules.depth)).map(of_lane).collect()
-}
-
-/// What the frames say that they lack, and what is hidden where there is no frame.
-fn find_unread(frames: &[Option<Received>], rules: &Rules) -> Unread {
-    let mut unread = Vec::new();
-    for (frame, below) in frames.iter().map(|heard| heard.as_ref().map(|it| &*it.frame)).zip(&rules.below) {
-        match frame {
-            Some(frame) => unread.extend(frame.unread.within(|lane| below.sends_in(lane))),
-            None => unread.extend(&below.hidden),
-        }
-        if below.kind == Kind::Devices {
-            unread.extend(devices::find_unread(rules, frame));
-        }
-    }
-    unread.into_iter().collect()
 }
 
 impl Computation {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::past::{Past, Since};
-use crate::{Digest, Instant, Places, Stamps, Unread, Waypoint};
+use crate::{Digest, Instant, Places, Stamps, Waypoint};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,14 +33,8 @@ pub struct Frame {
     pub rewired_after: Revision,
     /// Whether it rests on rows of a schedule that some gateway sends up for others.
     pub shares_rows: bool,
-    /// What it lacks that could make a `hold` output seem to have no value.
-    pub unread: Unread,
     /// Its fields that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
-    /// Its fields that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
-    pub ramping: Places,
-    /// Its fields that could depend on a missing optional reading or on a state, of those that a `hold` output reads.
-    pub fallible: Places,
     /// Its fields that could depend on a timer which shows its end though its atom has dipped since.
     pub premature: Places,
     pub strays: Strays,
@@ -107,10 +101,7 @@ impl Frame {
             left_for: Revision(0),
             rewired_after: Revision(0),
             shares_rows: false,
-            unread: Unread::default(),
             partial: Places::default(),
-            ramping: Places::default(),
-            fallible: Places::default(),
             premature: Places::default(),
             strays: Strays::default(),
             watched: None,
@@ -148,14 +139,11 @@ impl Frame {
         self.rows.words.len()
             + self.rows.shape.len()
             + self.partial.bytes()
-            + self.ramping.bytes()
-            + self.fallible.bytes()
             + self.premature.bytes()
             + self.strays.places.bytes()
             + self.stirs.len()
             + self.answers.len()
             + self.passed.len()
-            + self.unread.size()
             + self.past.size()
     }
 
@@ -191,8 +179,8 @@ impl Frame {
 
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.
     pub fn has_moved_from(&self, old: &Frame) -> bool {
-        (&self.stirs, self.missing, self.lacks_the_living, &self.unread, &self.premature)
-            != (&old.stirs, old.missing, old.lacks_the_living, &old.unread, &old.premature)
+        (&self.stirs, self.missing, self.lacks_the_living, &self.premature)
+            != (&old.stirs, old.missing, old.lacks_the_living, &old.premature)
             || self.strays != old.strays
             || self.stirs_since(old).any(|stir| stir != Stir::default())
     }

@@ -17,7 +17,7 @@ use crate::timing::{REMEMBERED, TICK};
 /// No reading has more than three moments begin within this long.
 pub const THREE_MOMENTS: Duration = Duration::from_millis(120);
 /// So this many are enough to reach back, and no list is longer.
-pub const MOST_MOMENTS: usize = 96;
+pub const MOST_MOMENTS: usize = 108;
 /// What steadily noisy readings come to, and so what the compiler allows for.
 const USUAL_MOMENTS: usize = 20;
 /// Dating on standard links can put changes that are closer than this in the wrong order.
@@ -193,7 +193,7 @@ mod tests {
         let mut fastest = |_| {
             let mut times = Vec::from_iter((0..3).map(|_| now - Duration::from_millis(dice.u64(..120))));
             times.sort_by(|one, other| other.cmp(one));
-            (0..90).for_each(|at| times.push(times[at] - THREE_MOMENTS));
+            (0..102).for_each(|at| times.push(times[at] - THREE_MOMENTS));
             times
         };
         for _ in 0..1_000 {

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use poletop_gateway::Gateway;
-use poletop_plan::{Command, DeviceName, Output, OutputKind, PlanName};
+use poletop_plan::{Command, DeviceName, Output, OutputKind, PlanName, Repeats};
 use poletop_record::{CommandLine, CommandSpell, PlantRecord, Time};
 
 #[derive(Default)]
@@ -83,12 +83,14 @@ fn spells(commands: Vec<(Output, Command, Time)>, until: Time) -> impl Iterator<
 fn lines(Output { device, name, kind }: &Output, command: &Command) -> Vec<CommandLine> {
     let names = match kind {
         OutputKind::State(state) => state.columns.iter().map(|column| format!("{name}.{}", column.name)).collect(),
+        OutputKind::Hold(Repeats::ByNumber) => vec![name.to_string(), format!("{name}.number")],
         _ => vec![name.to_string()],
     };
     let (values, source) = match command {
         Command::Failsafe => (&[][..], "failsafe"),
         Command::Hold => (&[][..], "hold"),
         Command::Set(value) => (std::slice::from_ref(value), "rule"),
+        Command::Numbered(value, number) => (&[*value, *number][..], "rule"),
         Command::Next(values) => (&values[..], "next"),
         Command::Rate(values) => (&values[..], "rate"),
     };

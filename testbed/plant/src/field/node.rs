@@ -218,11 +218,11 @@ impl FieldGateway {
         }
     }
 
-    /// Sets the calendar, which runs on from a whole second, and says whether the states stand still.
+    /// Sets the calendar, which runs on from the middle of a second if frozen, and says whether the states stand still.
     pub fn tell_time(&mut self, now: Time, local_ms: i64, is_frozen: bool) {
         let at = self.clock.at(now);
         if let Some(Process { gateway, .. }) = self.running() {
-            let local_ms = if is_frozen { local_ms / 1_000 * 1_000 } else { local_ms };
+            let local_ms = if is_frozen { local_ms / 1_000 * 1_000 + 500 } else { local_ms };
             gateway.handle_calendar(Some(Calendar { at, local_ms, unix_ms: local_ms }));
             gateway.freeze_states(is_frozen);
         }
@@ -266,7 +266,6 @@ impl FieldGateway {
                     lane: 0,
                     is_optional: false,
                     is_timed: false,
-                    is_held: false,
                     is_scheduled,
                     known_as: None,
                 })

@@ -4,6 +4,7 @@
 //! blindly almost never fire, so each new atom is tied to the body by a walk through the grid's tables.
 
 mod body;
+mod commands;
 mod expression;
 mod inequality;
 mod outputs;
@@ -82,6 +83,16 @@ struct Draft<'a> {
 
 impl Draft<'_> {
     fn write(world: &World, dice: &mut Dice, is_mixed: bool, second_edition: bool) -> String {
+        Draft::write_with(world, dice, (is_mixed, second_edition), |_| ())
+    }
+
+    /// `more` comes after the usual outputs.
+    fn write_with(
+        world: &World,
+        dice: &mut Dice,
+        (is_mixed, second_edition): (bool, bool),
+        more: fn(&mut Draft),
+    ) -> String {
         let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new(), is_mixed, second_edition };
         draft.declarations();
         let states = draft.declare_states();
@@ -92,6 +103,7 @@ impl Draft<'_> {
             if is_mixed && draft.dice.percent(30) { draft.inequality(true) } else { draft.live_view() }
         }
         draft.outputs();
+        more(&mut draft);
         states.into_iter().for_each(|state| draft.commands(state));
         if draft.dice.percent(20) {
             draft.dice.shuffle(&mut draft.statements);

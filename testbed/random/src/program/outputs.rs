@@ -91,7 +91,7 @@ impl Draft<'_> {
         (body, device)
     }
 
-    fn each_device(&mut self, output: &Declared) -> (Body, Variable) {
+    pub fn each_device(&mut self, output: &Declared) -> (Body, Variable) {
         let mut body = Body::new();
         let device = self.any_of(&mut body, output.device());
         (body, device)

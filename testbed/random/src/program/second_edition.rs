@@ -3,9 +3,11 @@
 //! These are not all valid by construction. A static value may fall outside a range, and a sweep along switches may
 //! loop. Such drafts test that the compiler and the reference refuse the same programs.
 
+use std::rc::Rc;
+
 use super::body::Body;
 use super::views::term;
-use super::{Column, DRAFTS, Draft};
+use super::{Column, DRAFTS, Draft, Relation};
 use crate::World;
 use crate::dice::Dice;
 use crate::schema::{Declared, STATES, Sort};
@@ -20,8 +22,17 @@ impl World {
 
     /// A program of the second edition that is valid on this grid. Its states need [`crate::with_states`].
     pub fn second_edition_program(&self, seed: u64) -> String {
+        self.valid_draft(seed, |_| ())
+    }
+
+    /// The same, with outputs that test timers or number their commands.
+    pub fn commanding_program(&self, seed: u64) -> String {
+        self.valid_draft(seed, |draft| draft.timed_outputs())
+    }
+
+    fn valid_draft(&self, seed: u64, more: fn(&mut Draft)) -> String {
         let dice = &mut Dice::new("second edition program", seed);
-        let drafts = std::iter::repeat_with(|| Draft::write(self, dice, seed.is_multiple_of(3), true));
+        let drafts = std::iter::repeat_with(|| Draft::write_with(self, dice, (seed.is_multiple_of(3), true), more));
         let valid = drafts.filter_map(|text| Some((self.try_survey(&text, seed).ok()?.remote, text)));
         valid.take(DRAFTS / 4).max_by_key(|(remote, _)| *remote > 0).expect("there is no end of drafts").1
     }
@@ -80,16 +91,26 @@ impl Draft<'_> {
 
     /// The devices of which something has been true for a while.
     pub fn timed(&mut self) {
-        let (mut body, source) = (Body::new(), self.source(true));
+        let source = self.source(true);
         let sort = self.dice.pick(&[Sort::Inverter, Sort::Bus, Sort::Feeder]);
-        let device = self.any_of(&mut body, sort);
-        self.join_near(&mut body, &source, Some(device));
-        self.comparison(&mut body);
-        let (head, devices) = (vec![term(&body, device)], self.count(sort));
-        let watched = self.view(vec![(head, body)], devices);
-        let timed = self.new_view(watched.columns.clone(), true, devices);
+        let watched = self.watching(&source, sort);
+        let timed = self.new_view(watched.columns.clone(), true, self.count(sort));
         let time = self.dice.pick(&["3 s", "0.05 min", "1 h"]);
         self.statements.push(format!("{}(D) if {}(D) for {time}", timed.name, watched.name));
+    }
+
+    /// A view that a timer can test.
+    pub fn watched(&mut self, sort: Sort) -> Rc<Relation> {
+        let source = self.source(true);
+        self.watching(&source, sort)
+    }
+
+    fn watching(&mut self, source: &Relation, sort: Sort) -> Rc<Relation> {
+        let mut body = Body::new();
+        let device = self.any_of(&mut body, sort);
+        self.join_near(&mut body, source, Some(device));
+        self.comparison(&mut body);
+        self.view(vec![(vec![term(&body, device)], body)], self.count(sort))
     }
 
     pub fn declare_states(&mut self) -> Vec<&'static Declared> {

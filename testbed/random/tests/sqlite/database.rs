@@ -88,7 +88,7 @@ impl<'a> Database<'a> {
             sql += &format!("INSERT INTO {table}{id} VALUES ({});", list(row.iter().map(literal), ", "));
         };
         model.rows[id].iter().for_each(|row| insert("rows", row));
-        if let (Kind::Input { optional }, Type::Id(table)) = (relation.kind, relation.columns[0].ty) {
+        if let (Kind::Input { .. }, Type::Id(table)) = (relation.kind, relation.columns[0].ty) {
             for device in model.rows[table].iter().map(|row| &row[0]) {
                 let Value::Text(name) = device else { unreachable!("ids are text") };
                 let row = |values: &[Number]| {
@@ -102,7 +102,7 @@ impl<'a> Database<'a> {
                 let reading = readings.inputs.get(&relation.name).and_then(|devices| devices.get(name));
                 match reading.filter(|values| !relation.columns[1..].iter().zip(*values).any(is_outside)) {
                     Some(values) => insert("rows", &row(values)),
-                    None if optional => {}
+                    None if !relation.marks_when_missing() => {}
                     None => insert("marks", &bare),
                 }
             }

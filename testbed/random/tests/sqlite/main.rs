@@ -40,7 +40,7 @@ fn compare(seed: u64, write: fn(&World, u64) -> String) -> Option<(usize, usize)
                 let source = match run.command(name, device).unwrap() {
                     Command::Failsafe => "failsafe",
                     Command::Hold => "hold",
-                    Command::Set(_) => "rule",
+                    Command::Set(_) | Command::Numbered(..) => "rule",
                     Command::Next(_) => "next",
                     Command::Rate(_) => "rate",
                 };
@@ -66,6 +66,11 @@ fn the_reference_agrees_with_sqlite() {
 #[test]
 fn the_reference_agrees_with_sqlite_in_the_second_edition() {
     agree(World::second_edition_program);
+}
+
+#[test]
+fn the_reference_agrees_with_sqlite_on_timed_and_numbered_outputs() {
+    agree(World::commanding_program);
 }
 
 fn agree(write: fn(&World, u64) -> String) {

@@ -132,3 +132,13 @@ fn second_tap() {
 fn second_vars_first() {
     ends_as_expected("second-vars-first");
 }
+
+#[test]
+fn second_missing_timers() {
+    ends_as_expected("second-missing-timers");
+}
+
+#[test]
+fn second_numbered() {
+    ends_as_expected("second-numbered");
+}

@@ -1,10 +1,11 @@
 //! When a `hold` command that waits behind timers, ramps and latches has ended and begun again, and when a fault has only hidden it.
 
 use poletop_language::Sheet;
+use poletop_record::Source;
 use poletop_scenario::{Happening, PlantEvent};
 
 use crate::stage::{Stage, seconds};
-use crate::states::{commands, cut_off_f1b5, holding, mute, swell};
+use crate::states::{assert_commands, cut_off_f1b5, cuts, holding, mute, swell};
 
 /// Each has `limit` give its value from soon after a voltage is high, and withdraw it some seconds after none is.
 const DELAYS: [&str; 11] = [
@@ -45,17 +46,25 @@ const BYSTANDERS: &str = "
     output fan(inverter; x: number) at inverter hold. fan(I, 1) if hot(I), heat(I, Y), age(I, A), Y + A > 2.
 ";
 
-/// With each of the [`DELAYS`], alone and with [`BYSTANDERS`]. f1b5 is high from the start until `falls`.
-fn assert_commands_behind_any_delay(expected: usize, (falls, length): (f64, f64), story: impl Fn(Stage) -> Stage) {
-    let programs = (0..DELAYS.len()).flat_map(|delay| [(delay, ""), (delay, BYSTANDERS)]);
-    let count = |(delay, beside): (usize, &str)| {
-        let rules = format!("cold(I) if inverter(I, _), not hot(I). {} {beside}", DELAYS[delay]);
-        let mut stage = shrunk(holding("optional", &rules, length));
+/// With each of the [`DELAYS`]. f1b5 is high from the start until `falls`. With no `optional` voltage and only `kept` states, some are sure.
+fn assert_commands_behind_any_delay(
+    clause: &str,
+    expected: usize,
+    (falls, length): (f64, f64),
+    story: impl Fn(Stage) -> Stage,
+) {
+    for delay in DELAYS {
+        let kept =
+            delay.replace(" kept", "").replace("at inverter.", "at inverter kept.").replace("at bus.", "at bus kept.");
+        let rules = format!(
+            "cold(I) if inverter(I, _), not hot(I). {} {BYSTANDERS}",
+            if clause.is_empty() { &kept } else { delay }
+        );
+        let mut stage = shrunk(holding(clause, &rules, length));
         stage.0.events.clear();
         swell(&mut stage, 0.0, falls);
-        (delay, !beside.is_empty(), commands(&story(stage).play(), "f1i2"))
-    };
-    assert_eq!(Vec::from_iter(programs.map(count).filter(|it| it.2 != expected)), []);
+        assert_commands(story(stage), "f1i2", expected);
+    }
 }
 
 /// f1b9 is high for a while.
@@ -68,15 +77,17 @@ fn swell_elsewhere(mut stage: Stage, at: f64, lasting: f64) -> Stage {
 
 #[test]
 fn no_delay_repeats_a_command_when_its_reading_returns() {
-    assert_commands_behind_any_delay(1, (99.0, 30.0), |mut stage| {
-        mute(&mut stage, "f1b5", 19.0, 6.0);
-        cut_off_f1b5(stage, 6.0, 7.0)
-    });
+    for clause in ["", "optional"] {
+        assert_commands_behind_any_delay(clause, 1, (99.0, 30.0), |mut stage| {
+            mute(&mut stage, "f1b5", 19.0, 6.0);
+            cut_off_f1b5(stage, 6.0, 7.0)
+        });
+    }
 }
 
 #[test]
 fn no_delay_swallows_a_command_after_a_sensor_has_died() {
-    assert_commands_behind_any_delay(3, (99.0, 29.0), |mut stage| {
+    assert_commands_behind_any_delay("optional", 3, (99.0, 29.0), |mut stage| {
         mute(&mut stage, "f1b5", 6.0, 99.0);
         swell_elsewhere(swell_elsewhere(stage, 13.0, 5.0), 24.0, 99.0)
     });
@@ -84,7 +95,7 @@ fn no_delay_swallows_a_command_after_a_sensor_has_died() {
 
 #[test]
 fn no_delay_repeats_a_command_when_its_reading_returns_though_another_sensor_has_died() {
-    assert_commands_behind_any_delay(2, (99.0, 30.0), |mut stage| {
+    assert_commands_behind_any_delay("optional", 2, (99.0, 30.0), |mut stage| {
         mute(&mut stage, "f1b5", 6.0, 99.0);
         mute(&mut stage, "f1b9", 18.0, 7.0);
         swell_elsewhere(stage, 13.0, 99.0)
@@ -93,61 +104,69 @@ fn no_delay_repeats_a_command_when_its_reading_returns_though_another_sensor_has
 
 #[test]
 fn no_delay_swallows_a_command_once_an_outage_is_over() {
-    assert_commands_behind_any_delay(3, (19.0, 41.0), |stage| {
+    assert_commands_behind_any_delay("", 3, (19.0, 41.0), |stage| {
         swell_elsewhere(swell_elsewhere(cut_off_f1b5(stage, 6.0, 7.0), 25.0, 5.0), 36.0, 99.0)
     });
 }
 
 #[test]
 fn no_delay_swallows_a_command_while_all_is_well() {
-    assert_commands_behind_any_delay(3, (6.0, 28.0), |stage| {
+    assert_commands_behind_any_delay("", 3, (6.0, 28.0), |stage| {
         swell_elsewhere(swell_elsewhere(stage, 12.0, 5.0), 23.0, 99.0)
     });
 }
 
-/// Each gives a command every 4 s or so while the voltage is high, and none of its states rests for long.
-const PULSES: [&str; 3] = [
-    "low(I) if on(I, 0), hot(I). up(I) if on(I, 1). next on(I, 1) if low(I) for 2 s. next on(I, 0) if up(I) for 2 s.",
-    "state level(inverter; x: -9..9 starts 0) at inverter. rate level(I, 1) if on(I, 0), hot(I). rate level(I, -1) if on(I, 1).
-     next on(I, 1) if level(I, X), X > 2. next on(I, 0) if level(I, X), X < 0.",
-    "state level(inverter; x: 0..9 starts 0) at inverter. rate level(I, 1) if on(I, 0), hot(I). next level(I, 0) if on(I, 1).
-     up(I) if on(I, 1). next on(I, 1) if level(I, X), X > 2. next on(I, 0) if up(I) for 2 s.",
-];
+/// It gives a command every 4 s or so while the voltage is high, and none of its states rests for long.
+const PULSES: &str =
+    "low(I) if on(I, 0), hot(I). up(I) if on(I, 1). next on(I, 1) if low(I) for 2 s. next on(I, 0) if up(I) for 2 s.";
+
+/// The same from a ramp, which is not sure, and so with a `kept` count of the pulses.
+const NUMBERED_PULSES: &str = "
+    state level(inverter; x: -9..9 starts 0) at inverter. state pulse(inverter; on: 0..1 starts 0, n: 0..999 starts 0) at inverter kept.
+    rate level(I, 1) if pulse(I, 0, _), hot(I). rate level(I, -1) if pulse(I, 1, _).
+    next pulse(I, 1, N + 1) if pulse(I, 0, N), level(I, X), X > 2. next pulse(I, 0, N) if pulse(I, 1, N), level(I, X), X < 0.
+";
 
 /// The command is given while `when` holds. So is `lamp` lit, which thus counts the pulses.
 fn with_ring(ring: &str, when: &str) -> Stage {
     let rules = format!(
-        "state on(inverter; x: 0..1 starts 0) at inverter. cold(I) if inverter(I, _), not hot(I). limit(I, 0) if {when}. {ring}
+        "state on(inverter; x: 0..1 starts 0) at inverter kept. cold(I) if inverter(I, _), not hot(I). limit(I, 0) if {when}. {ring}
          output lamp(inverter; x: number) at inverter take max. failsafe lamp(I, 0) if inverter(I, _).
          lamp(I, 0) if inverter(I, _). lamp(I, 1) if {when}."
     );
-    shrunk(holding("optional", &rules, 32.0))
+    let mut stage = shrunk(holding("", &rules, 32.0));
+    stage.0.devices.read_back = false;
+    stage
 }
 
 fn count_swallowed(stage: Stage) -> usize {
     let outcome = stage.play();
-    let pulses = outcome.writes("lamp", "f1i2").filter(|it| it.value.to_f64() == 1.0).count();
-    assert!(pulses > 5);
-    pulses.checked_sub(commands(&outcome, "f1i2")).expect("no command is repeated")
+    // A lamp that has failed safe may be lit again in the same pulse.
+    let mut lamp = Vec::from_iter(
+        outcome.writes("lamp", "f1i2").filter(|it| it.source == Source::Rule).map(|it| it.value.to_f64()),
+    );
+    lamp.dedup();
+    let pulses = lamp.iter().filter(|&&value| value == 1.0).count();
+    assert!(pulses > 4);
+    pulses.checked_sub(cuts(&outcome, "f1i2").len()).expect("no command is repeated")
 }
 
 #[test]
-fn no_doubt_goes_round_a_ring_of_states_for_ever() {
-    for (ring, beside) in PULSES.into_iter().flat_map(|ring| [(ring, ""), (ring, BYSTANDERS)]) {
-        let [calm, mut from_its_deploy, mut disturbed] =
-            [(); 3].map(|()| with_ring(&[ring, beside].concat(), "on(I, 1)"));
+fn no_pulse_of_a_ring_is_swallowed_or_repeated() {
+    let mut numbered = with_ring(&[NUMBERED_PULSES, BYSTANDERS].concat(), "pulse(I, 1, _N)");
+    let text = &mut numbered.0.program.text;
+    *text = text.replace("kw: number)", "kw: number, n: number)").replace("limit(I, 0) if", "limit(I, 0, _N) if");
+    for calm in [with_ring(&[PULSES, BYSTANDERS].concat(), "on(I, 1)"), numbered] {
+        let [mut from_its_deploy, mut disturbed] = [(); 2].map(|()| Stage(calm.0.clone()));
         from_its_deploy.0.program.text = calm.0.program.text.replace("V > 1.2", "V > 0.5");
         mute(&mut disturbed, "f1b5", 5.0, 5.0);
-        // The pulse that an outage has put off may be taken for the one before.
-        let swallowed = [calm, from_its_deploy, disturbed].map(count_swallowed);
-        assert!(matches!(swallowed, [0, 0, 0 | 1]), "{swallowed:?} with {ring} {beside}");
+        assert_eq!([calm, from_its_deploy, disturbed].map(count_swallowed), [0; 3]);
     }
 }
 
-/// Each gateway's timers and latch turn a little before or after the others', and so pass their doubt on afresh.
+/// Each gateway's timers and latch turn a little before or after the others'.
 #[test]
-#[should_panic(expected = "pulses were swallowed")]
-fn known_issue_no_doubt_goes_round_a_ring_that_many_gateways_share() {
+fn no_pulse_is_swallowed_in_a_ring_that_many_gateways_share() {
     let ring = "any(1) if on(_, 1). low(I) if hot(I), not any(1). up(I) if inverter(I, _), any(1).
         set(1) if low(I) for 2 s. reset(1) if up(I) for 2 s.
         next on(I, 1) if inverter(I, _), set(1). next on(I, 0) if inverter(I, _), reset(1). wanted(I) if up(I).";

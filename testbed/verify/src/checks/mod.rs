@@ -15,6 +15,7 @@ pub mod order;
 pub mod overrides;
 pub mod phantom;
 pub mod probe;
+pub mod repeats;
 pub mod reversal;
 pub mod schedules;
 pub mod stale;

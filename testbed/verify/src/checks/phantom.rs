@@ -189,6 +189,7 @@ fn in_words(command: &Command) -> String {
         Command::Failsafe => "its fail-safe".into(),
         Command::Hold => "hold".into(),
         Command::Set(value) => value.to_string(),
+        Command::Numbered(value, number) => format!("{value} as number {number}"),
         Command::Next(row) => format!("next {}", row.iter().join(", ")),
         Command::Rate(row) => format!("rate {}", row.iter().join(", ")),
     }
@@ -200,6 +201,7 @@ fn as_planned(command: poletop_reference::Command) -> Command {
         poletop_reference::Command::Failsafe => Command::Failsafe,
         poletop_reference::Command::Hold => Command::Hold,
         poletop_reference::Command::Set(value) => Command::Set(value),
+        poletop_reference::Command::Numbered(value, number) => Command::Numbered(value, number),
         poletop_reference::Command::Next(values) => Command::Next(values.into()),
         poletop_reference::Command::Rate(values) => Command::Rate(values.into()),
     }

@@ -156,7 +156,6 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
         lane,
         is_optional: false,
         is_timed: false,
-        is_held: false,
         is_scheduled: false,
         known_as: None,
     }

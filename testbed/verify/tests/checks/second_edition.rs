@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use poletop_language::Grid;
-use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateKind, StateSpec};
+use poletop_plan::{Command, NodeId, OutputKind, Repeats, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::{Reading, Trace};
 use poletop_record::{Answer, CommandSpell, FaultKind, HistoryEntry, InputRecord, Promises, Source, Time, Write};
 use poletop_verify::verify;
@@ -32,11 +32,8 @@ fn story() -> Story {
     let inputs = vec![input("level", device("bus", "a"), 0), input("dial", lamp(), 1), input("wear", lamp(), 1)];
     let column = StateColumn { name: "x".into(), low: number(0), high: number(9999), start: number(0) };
     let wear = OutputKind::State(Arc::new(StateSpec { columns: vec![column], kind: StateKind::Plain }));
-    let mut story = Story::begin(
-        PROGRAM,
-        inputs,
-        vec![lamps("tap", OutputKind::Hold { reads_optional: true }), lamps("wear", wear)],
-    );
+    let mut story =
+        Story::begin(PROGRAM, inputs, vec![lamps("tap", OutputKind::Hold(Repeats::IfNotShown)), lamps("wear", wear)]);
     let mut dial = InputRecord { key: "lamp".into(), columns: vec!["x".into()], ..Default::default() };
     let mut worn = dial.clone();
     for round in 1..=ROUNDS {
@@ -295,6 +292,7 @@ fn an_output_that_is_declared_hold_is_not_set_again_unless_the_rules_have_let_it
     // A gateway that claims that they did is held to the reference.
     breaks(&["phantom"], |story| {
         set_again(story);
+        edit(story, " optional", "");
         let last_but_one = story.a.len() - 3;
         let Trace::Served { outputs, .. } = &mut story.a[last_but_one] else { panic!("not served") };
         outputs[0].2 = Command::Hold;
@@ -306,6 +304,7 @@ fn an_output_that_is_declared_hold_is_not_set_again_unless_the_rules_have_let_it
 fn an_answer_that_expires_early_lets_a_command_go_only_if_its_readings_are_from_after_that() {
     let duplicates = |round: u64, version| {
         let mut story = story();
+        edit(&mut story, " optional", "");
         let servings = story.a.iter_mut().filter_map(|trace| match trace {
             Trace::Served { outputs, expires, .. } => Some((&mut outputs[0], expires)),
             _ => None,
@@ -323,47 +322,55 @@ fn an_answer_that_expires_early_lets_a_command_go_only_if_its_readings_are_from_
     assert_eq!(duplicates(8, 5), 1, "it ended another command");
 }
 
-/// The tap has no value in the last round but one, which is made without bus `b`, since that is dark. Then it is given 515 again, which the device has.
-fn interrupt(story: &mut Story, version: u64) {
-    let saved = story.record.revisions.values_mut().next().unwrap();
-    saved.program.text = PROGRAM.replace("tap(L, X + D) if", "tap(L, X + D) if X > 10,");
-    let children = story.head.iter_mut().filter_map(|trace| match trace {
-        Trace::Chose { choice, children, .. } if *choice == 2 * (ROUNDS - 2) + 1 => Some(children),
-        _ => None,
-    });
-    children.for_each(|children| children.truncate(1));
-    crate::fault(story, 9_300, FaultKind::Dark, "bus/b");
-    let [Trace::Served { outputs: held, .. }, _, Trace::Served { outputs: last, .. }] =
-        story.a.last_chunk_mut().unwrap()
-    else {
-        panic!("not served")
+fn edit(story: &mut Story, old: &str, new: &str) {
+    let program = &mut story.record.revisions.values_mut().next().unwrap().program;
+    program.text = program.text.replace(old, new);
+}
+
+/// From the round 20 on, the gateway serves the tap what this makes of the round.
+fn from_round_20(story: &mut Story, serve: impl Fn(u64) -> (u64, Command)) {
+    let taps = story
+        .a
+        .iter_mut()
+        .filter_map(|it| if let Trace::Served { outputs, .. } = it { outputs.first_mut() } else { None });
+    for (round, tap) in (2..).zip(taps).skip(18) {
+        (tap.1, tap.2) = serve(round);
+    }
+}
+
+/// The violations of `duplicate` and of `convergence`, if the device is written 515 again in the round 21, or is not.
+fn with_and_without_a_repeat(doctor: impl Fn(&mut Story)) -> [(u64, u64); 2] {
+    [true, false].map(|is_written| {
+        let mut story = story();
+        doctor(&mut story);
+        let again = Write { at: ms(200 * 21 + 60), version: 7, ..taps(&mut story)[4] };
+        taps(&mut story).extend(is_written.then_some(again));
+        let violations = verify(&story.finish()).violations;
+        (violations.duplicate, violations.convergence)
+    })
+}
+
+#[test]
+fn a_gap_is_followed_by_a_repeat_if_the_output_is_sure_and_otherwise_by_none() {
+    let gap = |story: &mut Story| {
+        from_round_20(story, |round| if round == 20 { (6, Command::Hold) } else { (7, Command::Set(number(515))) })
     };
-    *held = vec![(0, 6, Command::Hold)];
-    last[0].1 = version;
+    assert_eq!(with_and_without_a_repeat(gap), [(1, 0), (0, 0)]);
+    let sure = |story: &mut Story| {
+        gap(story);
+        edit(story, " optional", "");
+    };
+    assert_eq!(with_and_without_a_repeat(sure), [(0, 0), (0, 1)]);
 }
 
 #[test]
-fn a_command_that_is_given_again_when_an_optional_reading_comes_back_is_a_duplicate() {
-    breaks(&[], |story| interrupt(story, 6));
-    breaks(&["duplicate"], |story| interrupt(story, 7));
-}
-
-/// The levels of `a` and `b` add up to 15 for both commands. In between `a` dips, and a total of 10 gives no value.
-#[test]
-fn it_is_none_only_if_the_command_would_have_ended_with_either_value_of_that_reading() {
-    for (b_before, dip, b_after, expected) in
-        [(10, 0, 10, &[][..]), (10, 1, 10, &["duplicate"]), (11, 0, 10, &["duplicate"]), (10, 0, 11, &["duplicate"])]
-    {
-        breaks(expected, |story| {
-            interrupt(story, 7);
-            let b = |round| match ROUNDS - round {
-                3 => b_before,
-                1 => b_after,
-                _ => 10,
-            };
-            story.resample("b", b);
-            story.resample("a", |round| if round == ROUNDS - 2 { dip } else { round.min(15 - b(round)) });
-        });
+fn a_numbered_command_is_repeated_just_when_its_number_rises() {
+    for (later, expected) in [(3, [(0, 0), (0, 1)]), (2, [(1, 0), (0, 0)]), (1, [(1, 0), (0, 0)])] {
+        let numbered = |round| match round {
+            20 => (6, Command::Numbered(number(515), number(2))),
+            _ => (7, Command::Numbered(number(515), number(later))),
+        };
+        assert_eq!(with_and_without_a_repeat(|story| from_round_20(story, numbered)), expected);
     }
 }
 

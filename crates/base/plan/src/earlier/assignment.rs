@@ -8,8 +8,8 @@ use poletop_earlier::assignment as old;
 
 use super::{all, device, node, number};
 use crate::{
-    Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Revision, RevokedDigest, StateColumn, StateKind,
-    StateSpec, TimedAtom,
+    Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Repeats, Revision, RevokedDigest, StateColumn,
+    StateKind, StateSpec, TimedAtom,
 };
 
 pub fn read(bytes: &[u8]) -> Option<Assignment> {
@@ -46,14 +46,13 @@ fn input(old: old::Input) -> Input {
         lane: 0,
         is_optional: false,
         is_timed: false,
-        is_held: false,
     }
 }
 
 fn output(old: old::Output) -> Option<Output> {
     let kind = match old.kind {
         old::OutputKind::Leased { failsafe } => OutputKind::Leased { failsafe: number(failsafe)? },
-        old::OutputKind::Hold { reads_optional } => OutputKind::Hold { reads_optional },
+        old::OutputKind::Hold { .. } => OutputKind::Hold(Repeats::IfNotShown),
         old::OutputKind::State { columns, kind } => {
             OutputKind::State(Arc::new(StateSpec { columns: all(columns, column)?, kind: state_kind(kind) }))
         }
@@ -69,9 +68,11 @@ fn state_kind(old: old::StateKind) -> StateKind {
     match old {
         old::StateKind::Plain => StateKind::Plain,
         old::StateKind::Kept => StateKind::Kept,
-        old::StateKind::Timer => StateKind::Timer,
+        old::StateKind::Timer => {
+            StateKind::Timer { atom: TimedAtom { digest: 1, thresholds: Vec::new() }, is_afresh: false }
+        }
         old::StateKind::TimerOf { digest, thresholds } => {
-            StateKind::TimerOf(TimedAtom { digest: u64::from_le_bytes(digest), thresholds })
+            StateKind::Timer { atom: TimedAtom { digest: u64::from_le_bytes(digest), thresholds }, is_afresh: false }
         }
     }
 }

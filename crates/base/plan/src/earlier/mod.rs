@@ -80,6 +80,8 @@ pub fn command(old: old::Command) -> Option<SentCommand> {
         None => None,
     };
     Some(SentCommand {
+        number: None,
+        is_interrupted: false,
         device: device(old.device),
         output: old.output.into(),
         stamp: old.stamp,

@@ -32,6 +32,13 @@ fn slices_agree_with_the_reference_in_the_second_edition() {
 }
 
 #[test]
+fn slices_agree_with_the_reference_on_timed_and_numbered_outputs() {
+    let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(100, |count| count.parse().unwrap());
+    let remote = (0..programs).into_par_iter().filter(|&seed| compare(seed, World::commanding_program).0).count();
+    assert!(remote as u64 > programs / 4);
+}
+
+#[test]
 fn the_compiler_and_the_reference_refuse_the_same_programs() {
     let is_refused = |&seed: &u64| {
         let world = World::new(seed);
@@ -103,6 +110,7 @@ fn compare_silence(round: &Round, reference: &Reference, mut readings: Readings,
             poletop_reference::Command::Failsafe => Command::Failsafe,
             poletop_reference::Command::Hold => Command::Hold,
             poletop_reference::Command::Set(value) => Command::Set(value),
+            poletop_reference::Command::Numbered(value, number) => Command::Numbered(value, number),
             poletop_reference::Command::Next(values) => Command::Next(values.into()),
             poletop_reference::Command::Rate(values) => Command::Rate(values.into()),
         };

@@ -287,12 +287,16 @@ impl Round {
                 Command::Failsafe => (Vec::from_iter(output.kind.failsafe()), "failsafe"),
                 Command::Hold => (Vec::new(), "hold"),
                 Command::Set(value) => (vec![*value], "rule"),
+                Command::Numbered(value, number) => (vec![*value, *number], "rule"),
                 Command::Next(values) => (values.to_vec(), "next"),
                 Command::Rate(values) => (values.to_vec(), "rate"),
             };
             let names = match &output.kind {
                 OutputKind::State(state) => {
                     state.columns.iter().map(|it| format!("{}.{}", output.name, it.name)).collect()
+                }
+                OutputKind::Hold(poletop_plan::Repeats::ByNumber) => {
+                    vec![output.name.to_string(), format!("{}.number", output.name)]
                 }
                 _ => vec![output.name.to_string()],
             };

@@ -230,12 +230,24 @@ impl<'a> Checker<'a> {
     fn check_device(&mut self, relation: RelationId, declaration: &Declaration, example: &str) {
         let (kind, keys) = (self.kind(relation), key_len(declaration));
         let (noun, values) = (with_article(self.program.relations[relation].noun()), declaration.columns.len() - keys);
-        let (wanted, enough) = if kind.is_output() { ("one", values == 1) } else { ("one or more", values >= 1) };
+        let (wanted, enough) = match kind {
+            Kind::Output { take: None } if self.program.relations[relation].role == Role::Hold => {
+                ("a value and perhaps a number", (1..=2).contains(&values))
+            }
+            Kind::Output { .. } => ("one", values == 1),
+            _ => ("one or more", values >= 1),
+        };
         if keys != 1 || !enough {
             let label = format!("has {} and {}", counted(keys, "key column"), counted(values, "value"));
             return self.refuse(|c| {
-                c.error(format!("{noun} has one key column, and {wanted} after its `;`"), declaration.span, label)
-                    .help(format!("the key is the device, as in `{example}`"))
+                let error =
+                    c.error(format!("{noun} has one key column, and {wanted} after its `;`"), declaration.span, label);
+                match kind.is_output() && (keys, values) == (1, 2) {
+                    true => error.help(
+                        "a second value numbers the commands of an output that is declared `hold`, with no `take`",
+                    ),
+                    false => error.help(format!("the key is the device, as in `{example}`")),
+                }
             });
         }
         for (index, column) in declaration.columns.iter().enumerate() {

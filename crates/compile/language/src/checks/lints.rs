@@ -16,6 +16,8 @@ impl Checker<'_> {
         self.lint_fragility();
         self.lint_disagreement();
         self.lint_silence();
+        self.lint_held_up_trips();
+        self.lint_unsure_outputs();
         self.lint_loose_restraints();
         self.lint_loose_latches();
     }

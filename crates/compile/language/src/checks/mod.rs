@@ -17,9 +17,11 @@ mod disagreement;
 mod expressions;
 mod fragile;
 mod heads;
+mod holds;
 mod homes;
 mod lints;
 mod measured;
+mod missing_timers;
 mod ranges;
 mod rules;
 mod silence;
@@ -79,11 +81,13 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     checker.stratify();
     checker.infer_types();
     checker.type_timers();
+    checker.classify_timers();
     checker.find_measured();
     checker.check_sweeps();
     if checker.errors.is_empty() {
         checker.lint();
         checker.enforce_ranges();
+        checker.add_rules_for_missing_timers();
         checker.add_unfolded_bounds();
         checker.outline_static_sweeps();
     }
@@ -96,14 +100,8 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
 impl Checker<'_> {
     /// They change no computed setpoint, and each evaluator bounds fail-safes by them as by any other rule.
     fn add_unfolded_bounds(&mut self) {
-        for mut rule in self.program.unfolded_bounds() {
-            rule.implied = Some(format!("{}.  // as far as it reads no sensor", self.text(rule.span)));
-            rule.is_unfolded = true;
-            let Program { relations, rules, strata, .. } = &mut self.program;
-            rule.variables = measured::mark_variables(&rule, |it, column| relations[it].columns[column].measured);
-            let stratum = strata.iter_mut().find(|it| it.relations.contains(&rule.head));
-            stratum.expect("an output has a stratum").rules.push(rules.len());
-            rules.push(rule);
+        for rule in self.program.unfolded_bounds() {
+            self.add_implied(crate::Rule { is_unfolded: true, ..rule }, "as far as it reads no sensor");
         }
     }
 

@@ -1,15 +1,19 @@
 //! Spells out `low(C) for 30 s` as `low(C), low_for_30(C, 30)`, with a hidden state and its two rules.
 
+use std::collections::BTreeSet;
+
 use super::Checker;
+use crate::dependence::Dependence;
 use crate::syntax::tree::{self, Lasting, Verb};
 use crate::{Atom, Bounds, Diagnostic, Expr, HeadTerm, Home, Kind, Number, RelationId, Role, Rule, Span, Term};
-use crate::{Type, Value, Variable};
+use crate::{Program, Type, Value, Variable};
 
-/// The state that counts how long a relation has held. All tests of one relation for one time share it.
+/// The state that counts how long a relation has held. All tests of one relation for one time share it, but for those that are `afresh`.
 #[derive(Clone, Copy)]
 pub(super) struct Timer {
     watched: RelationId,
     seconds: Number,
+    is_afresh: bool,
     state: RelationId,
     commands: RelationId,
     /// The first test that asks for it.
@@ -27,10 +31,11 @@ impl Checker<'_> {
             return None;
         };
         let seconds = self.seconds(lasting)?;
-        let known = self.timers.iter().find(|timer| (timer.watched, timer.seconds) == (atom.relation, seconds));
+        let test = (atom.relation, seconds, lasting.is_afresh);
+        let known = self.timers.iter().find(|timer| (timer.watched, timer.seconds, timer.is_afresh) == test);
         let state = match known {
             Some(timer) => timer.state,
-            None => self.add_timer(written, atom.relation, seconds, written.span.to(lasting.span))?,
+            None => self.add_timer(written, test, written.span.to(lasting.span))?,
         };
         Some(Atom {
             relation: state,
@@ -46,7 +51,7 @@ impl Checker<'_> {
         ))
     }
 
-    fn seconds(&mut self, Lasting { digits, seconds_per_unit, span }: Lasting) -> Option<Number> {
+    fn seconds(&mut self, Lasting { digits, seconds_per_unit, span, .. }: Lasting) -> Option<Number> {
         let seconds = self.number(digits, span)?.times(Number::from_integer(seconds_per_unit).ok()?);
         let seconds = seconds.ok().filter(|&seconds| seconds > Number::ZERO && seconds.floor() == Ok(seconds));
         if seconds.is_none() {
@@ -58,11 +63,10 @@ impl Checker<'_> {
     fn add_timer(
         &mut self,
         written: &tree::Atom,
-        watched: RelationId,
-        seconds: Number,
+        (watched, seconds, is_afresh): (RelationId, Number, bool),
         span: Span,
     ) -> Option<RelationId> {
-        let name = format!("{}_for_{}", written.name.text, seconds.short());
+        let name = format!("{}_for_{}{}", written.name.text, seconds.short(), if is_afresh { "_afresh" } else { "" });
         if let Some(other) = self.program.relation_named(&name) {
             self.refuse(|c| {
                 let error = c.error(format!("the timer of this test is called `{name}`, and that is taken"), span, "");
@@ -73,11 +77,12 @@ impl Checker<'_> {
         let state = self.add(&name, Kind::Input { optional: false }, vec![String::new(), "s".to_owned()], span);
         self.set_type(state, 1, Type::Number);
         let relation = &mut self.program.relations[state];
-        (relation.role, relation.home, relation.key_len) = (Role::Timer, Home::At(0), 1);
+        (relation.role, relation.home, relation.key_len) =
+            (Role::Timer { is_afresh, is_direct: false }, Home::At(0), 1);
         relation.columns[1].range = Some(Bounds { low: Number::ZERO, high: seconds });
         relation.columns[1].start = Some(Number::ZERO);
         let commands = self.add_commands(state);
-        self.timers.push(Timer { watched, seconds, state, commands, span });
+        self.timers.push(Timer { watched, seconds, is_afresh, state, commands, span });
         Some(state)
     }
 
@@ -128,7 +133,37 @@ impl Checker<'_> {
                 self.program.relations[relation].columns[0].name = self.name(table).to_owned();
             }
             self.program.rules.iter_mut().filter(|rule| rule.head == commands).for_each(|it| it.variables[0].ty = ty);
+            self.reset_by_table(commands, table);
             self.check_chain(state);
+        }
+    }
+
+    /// Until its type was known, the rule that resets a timer took its devices from the timer. But it must apply while that is missing.
+    fn reset_by_table(&mut self, commands: RelationId, table: RelationId) {
+        let Program { relations, rules, .. } = &mut self.program;
+        let resets = |rule: &&mut Rule| rule.head == commands && !rule.negated.is_empty();
+        let Some(rule) = rules.iter_mut().find(resets) else { return };
+        let columns = &relations[table].columns;
+        rule.variables.truncate(1);
+        rule.variables.extend(columns[1..].iter().map(|it| Variable { name: "_".into(), ty: it.ty, measured: false }));
+        let devices =
+            Atom { relation: table, terms: (0..columns.len()).map(Term::Variable).collect(), span: rule.span };
+        let timer = std::mem::replace(&mut rule.atoms[0], devices).relation;
+        let [timer, table, name] = [timer, table, rule.negated[0].relation].map(|it| &relations[it].name);
+        let others = ", _".repeat(columns.len() - 1);
+        rule.implied = Some(format!("next {timer}(D, 0) if {table}(D{others}), not {name}(D)"));
+    }
+
+    /// Timers whose atoms read each other in a circle would keep each other missing for ever, so they count as `afresh`.
+    pub(super) fn classify_timers(&mut self) {
+        let mut dependence = Dependence::within_a_run(&self.program);
+        self.timers.iter().filter(|it| !it.is_afresh).for_each(|it| dependence.add(it.state, it.watched));
+        let of_views = self.program.rules.iter().filter(|rule| !self.kind(rule.head).is_output());
+        let read_by_views = BTreeSet::from_iter(of_views.flat_map(|rule| &rule.atoms).map(|atom| atom.relation));
+        for &Timer { watched, is_afresh, state, .. } in &self.timers {
+            let is_afresh = is_afresh || dependence.behind([watched]).contains(&state);
+            self.program.relations[state].stands = is_afresh;
+            self.program.relations[state].role = Role::Timer { is_afresh, is_direct: !read_by_views.contains(&state) };
         }
     }
 }

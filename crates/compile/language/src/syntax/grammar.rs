@@ -143,7 +143,13 @@ fn lasting<'t, 'a: 't>() -> impl Grammar<'t, 'a, Lasting<'a>> {
     select! { Token::Word("for") => () }
         .ignore_then(select! { Token::Number(digits) => digits }.labelled("a length of time, such as `30 s`"))
         .then(unit)
-        .map_with(|(digits, seconds_per_unit), e| Lasting { digits, seconds_per_unit, span: e.span() })
+        .then(select! { Token::Word("afresh") => () }.or_not().map(|word| word.is_some()))
+        .map_with(|((digits, seconds_per_unit), is_afresh), e| Lasting {
+            digits,
+            seconds_per_unit,
+            is_afresh,
+            span: e.span(),
+        })
 }
 
 fn rule<'t, 'a: 't>() -> impl Grammar<'t, 'a, Rule<'a>> {

@@ -81,6 +81,7 @@ pub enum Verb {
 pub struct Lasting<'a> {
     pub digits: &'a str,
     pub seconds_per_unit: i64,
+    pub is_afresh: bool,
     pub span: Span,
 }
 

@@ -151,7 +151,7 @@ fn after_a_blackout_permits_wait_for_no_compile_and_outlast_the_death_of_the_lea
     for before in before {
         let after = fleet.gateways[&before.gateway].1.clone().unwrap();
         assert!(after.number > before.number);
-        assert_eq!(after, Permit { number: after.number, nonce: after.nonce, ..before });
+        assert_eq!(after, Permit { number: after.number, nonce: after.nonce, is_first: false, ..before });
     }
 }
 

@@ -435,6 +435,8 @@ fn the_last_search_of_a_gateway_that_has_found_its_work_is_not_answered_later() 
 #[test]
 fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     let command = |stamp| SentCommand {
+        number: None,
+        is_interrupted: false,
         device: state("f1i1").device,
         output: "close".into(),
         stamp,
@@ -458,7 +460,10 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     let permit = cluster.ask(NEW, PermitRequest { sent: word(NEW, 2), ..at_a_start() }).unwrap();
     assert_eq!(permit.commands, [command(3)]);
     cluster.save(Change::Revoke { controller: OLD.into() });
-    assert_eq!(cluster.permit(NEW).commands, [SentCommand { in_force: None, later: Later::Lost, ..command(4) }]);
+    assert_eq!(
+        cluster.permit(NEW).commands,
+        [SentCommand { number: None, is_interrupted: false, in_force: None, later: Later::Lost, ..command(4) }]
+    );
 }
 
 /// The thief is found out only after its device has moved. The new gateway then has its record, and would tell of it again.
@@ -468,6 +473,8 @@ fn no_stamp_of_a_stolen_gateway_makes_its_successors_commands_lose() {
         let sending = Sending { delivery: Delivery::Acknowledged, place: None };
         let in_force = Some((Number::from_f64(value), sending, NodeId::of(signer)));
         let commands = vec![SentCommand {
+            number: None,
+            is_interrupted: false,
             device: state("f1i1").device,
             output: "close".into(),
             stamp,
@@ -496,6 +503,8 @@ fn no_stamp_of_a_stolen_gateway_makes_its_successors_commands_lose() {
 fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_at_their_place() {
     let sending = Sending { delivery: Delivery::Acknowledged, place: Some(7) };
     let command = |stamp, gateway| SentCommand {
+        number: None,
+        is_interrupted: false,
         device: state("f1i1").device,
         output: "close".into(),
         stamp,
@@ -527,6 +536,8 @@ fn the_commands_of_a_device_that_is_put_back_behind_another_gateway_count_only_a
 fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_at_its_place() {
     let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: Some(7) }, NodeId::of(OLD)));
     let commands = vec![SentCommand {
+        number: None,
+        is_interrupted: false,
         device: state("f1i1").device,
         output: "close".into(),
         stamp: 1,
@@ -547,7 +558,15 @@ fn a_command_that_the_keepers_hear_of_after_its_device_was_removed_counts_only_a
 fn with_a_command(delivery: Delivery) -> (Cluster, SentCommand) {
     let (in_force, later) =
         (Some((Number::ONE, Sending { delivery, place: None }, NodeId::of(OLD))), Later::OnDiskOf(NodeId::of(OLD)));
-    let command = SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 100, in_force, later };
+    let command = SentCommand {
+        number: None,
+        is_interrupted: false,
+        device: state("f1i1").device,
+        output: "close".into(),
+        stamp: 100,
+        in_force,
+        later,
+    };
     let sent = Some(Box::new(SentCommands { commands: vec![command.clone()], signature: OLD.into() }));
     let mut cluster = Cluster::of(5);
     cluster.permit(OLD);
@@ -567,7 +586,14 @@ fn a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced() {
     assert!(cluster.may_write(NEW));
     assert_eq!(
         cluster.permit(NEW).commands,
-        [SentCommand { stamp: 101, in_force: None, later: Later::Lost, ..command }]
+        [SentCommand {
+            number: None,
+            is_interrupted: false,
+            stamp: 101,
+            in_force: None,
+            later: Later::Lost,
+            ..command
+        }]
     );
 }
 
@@ -582,7 +608,8 @@ fn only_a_holder_that_lets_go_closes_its_record_of_commands() {
         } else {
             cluster.save(Change::Release { devices: vec![state("f1i1").device.to_string()] });
         }
-        let closed = SentCommand { stamp: 101, later: Later::None, ..command.clone() };
+        let closed =
+            SentCommand { number: None, is_interrupted: false, stamp: 101, later: Later::None, ..command.clone() };
         assert_eq!(cluster.permit(NEW).commands, [if has_let_go { closed } else { command }]);
     }
 }
@@ -624,6 +651,8 @@ fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
     cluster.save(with_them());
     cluster.permit(OLD);
     let command = |nth| SentCommand {
+        number: None,
+        is_interrupted: false,
         device: device(nth),
         output: "close".into(),
         stamp: 1 + nth,

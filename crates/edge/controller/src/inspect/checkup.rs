@@ -125,7 +125,7 @@ fn is_controlled(output: &Output, revision: Revision, report: &Report) -> bool {
     let Some(obeyed) = reported.obeyed.as_ref().filter(|obeyed| obeyed.revision == revision) else { return false };
     match output.kind {
         OutputKind::State(_) => true,
-        OutputKind::Hold { .. } => matches!(obeyed.command, Command::Set(_) | Command::Hold),
+        OutputKind::Hold { .. } => matches!(obeyed.command, Command::Set(_) | Command::Numbered(..) | Command::Hold),
         _ => reported.written.is_some_and(|it| matches!(it.source, Source::Rule) && it.revision == revision),
     }
 }

@@ -104,6 +104,8 @@ pub enum ToClient<'a> {
         failsafe: Option<f64>,
         expires: Option<f64>,
         new: bool,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        number: Option<f64>,
     },
     Renew {
         device: String,
@@ -136,6 +138,7 @@ impl<'a> ToClient<'a> {
             failsafe: write.failsafe().map(Number::to_f64),
             expires: write.expires().map(|expires| expires.as_secs_f64()),
             new,
+            number: write.hold.and_then(|hold| hold.number).map(Number::to_f64),
         }
     }
 

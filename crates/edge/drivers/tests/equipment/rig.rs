@@ -53,7 +53,7 @@ pub fn lapse(id: &str) -> Write {
 
 /// A command to an output that is declared `hold`, which the rules give for so long.
 pub fn command(id: &str, output: &str, value: f64, asked_for: Duration, may_be_in_force: bool) -> Write {
-    let hold = Some(Hold { asked_until: now() + asked_for, may_be_in_force, earlier: None });
+    let hold = Some(Hold { asked_until: now() + asked_for, may_be_in_force, earlier: None, number: None });
     Write { lease: None, hold, ..rule(id, output, value, LONG) }
 }
 

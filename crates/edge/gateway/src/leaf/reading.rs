@@ -10,7 +10,7 @@ use poletop_protocol::leaf::{encode_readings, split_readings};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
-use poletop_protocol::{Absence, Frame, Places, Reading, Remote, Stir, Strays};
+use poletop_protocol::{Frame, Places, Reading, Remote, Stir, Strays};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
@@ -97,15 +97,8 @@ impl Reader {
                 last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
             moves = last.moves.wrapping_add((stirs != last.stirs).into());
         }
-        let absences = |input: &Input| {
-            let (lane, all) = (input.lane, input.is_held.then(|| devices.states.absences(input, charge.as_of)));
-            all.into_iter().flatten().flatten().map(move |absence| (lane, absence))
-        };
-        let unread = charge.duty.inputs.iter().flat_map(absences).collect();
         let ended = |input| devices.states.ended_as_of(input, charge.as_of, charge.started);
         let watched = charge.duty.inputs.iter().filter_map(ended).min();
-        let is_a_ramp = |input| absences(input).any(|(_, absence)| matches!(absence, Absence::Ramp(_)));
-        let ramping = charge.duty.inputs.iter().map(is_a_ramp).collect();
         let strayed =
             || charge.duty.inputs.iter().map(|it| devices.states.strayed_without(it, charge.as_of, charge.duty.plan));
         let strays = Strays::new(strayed().max().unwrap_or(0), strayed().map(|unreached| unreached > 0).collect());
@@ -120,10 +113,7 @@ impl Reader {
             missing: lacks_the_living.into(),
             lacks_the_living,
             partial,
-            unread,
-            ramping,
             strays,
-            fallible: charge.duty.inputs.iter().map(|it| it.is_held && devices.states.has(it, charge.as_of)).collect(),
             made: devices.clock.stamp(now),
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),

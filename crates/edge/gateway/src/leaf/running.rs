@@ -106,13 +106,7 @@ impl Running {
         // Readings that a local output is waiting for count like any that have moved.
         let is_awaited = self.obedience.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&frame.oldest));
         let stirred = match last {
-            Some(last)
-                if last.stirs == frame.stirs
-                    && (&last.unread, &last.strays) == (&frame.unread, &frame.strays)
-                    && !is_awaited =>
-            {
-                Stirred::Not
-            }
+            Some(last) if last.stirs == frame.stirs && last.strays == frame.strays && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
             _ => Stirred::ByNews,
         };

@@ -13,7 +13,7 @@ use crate::{Action, Instant, Saved, Source, Write};
 
 const NEVER_TWICE: &str = "a value that is in force is not written again";
 const NOTHING_OUTLIVES: &str = "no computed value outlives its readings";
-const HOLD: OutputKind = OutputKind::Hold { reads_optional: false };
+const HOLD: OutputKind = OutputKind::Hold(poletop_plan::Repeats::AfterAGap { memory: 0 });
 const SECONDS: i64 = 3;
 const MOST_WRITES: u64 = 4;
 

@@ -168,6 +168,7 @@ impl Story {
             let (gateway, nonce, number, hosts) = (NodeId(0), request.nonce, number_at(state.permits), Vec::new());
             let revision = Revision(if self.has(Flaw::ForgetsThePermitsRevision) { 0 } else { state.saved as u64 });
             state.gateways[at].coming = Some(Permit {
+                is_first: false,
                 gateway,
                 nonce,
                 number,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{Command, OutputKind, Revision};
+use poletop_protocol::Reason;
 use poletop_protocol::timing::{REPEAT, TICK};
-use poletop_protocol::{Reason, Unread};
 
 use super::claim::{self, Change, Claim};
 use super::returning::Standing;
@@ -29,11 +29,6 @@ pub struct Grant<'a> {
     pub host: &'a Arc<str>,
     /// How many gateways it lacks.
     pub missing: u32,
-    pub unread: &'a Unread,
-    /// Whether the command could depend on any ramp among those.
-    pub rests_on_a_ramp: bool,
-    /// Whether it could depend on any state, or on an optional reading that is missing.
-    pub is_fallible: bool,
     /// Whether the rules cannot be trusted for it, as for want of a reading.
     pub is_marked: bool,
     /// Whether it could depend on another gateway's schedule.
@@ -145,7 +140,7 @@ impl Port {
     pub(super) fn step(&self, offer: &Offer) -> Option<Step> {
         let has_a_value = offer.kind.failsafe().is_some() && self.last().is_some_and(|it| it.source == Source::Rule);
         match offer.command {
-            Command::Set(value) => Some(Step::Value(value)),
+            Command::Set(value) | Command::Numbered(value, _) => Some(Step::Value(value)),
             _ => (has_a_value && offer.is_whole && !self.is_short(&offer.grant)).then_some(Step::Failsafe),
         }
     }

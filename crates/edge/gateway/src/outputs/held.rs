@@ -1,47 +1,100 @@
 //! An output that is declared `hold`. It has no lease, and is written once for each command that the rules give.
+//!
+//! A new command has another value, a higher number, or follows a gap that no fault could have made. The compiler says which
+//! gaps those are, in [`Repeats`]. Missing data, silence, a failover and a new revision are no gaps, so none of them can actuate a device twice.
+//!
+//! A command that may or may not be new is left to the driver, which sends it only to a device that shows another value.
+//! If the device cannot be read back and may have had it, it is withheld with an alarm.
 
 use poletop_number::Number;
-use poletop_plan::{Command, OutputKind};
+use poletop_plan::write::Earlier;
+use poletop_plan::{Command, OutputKind, Repeats};
 
 use super::Grant;
 use super::writer::{Term, Writer};
-use crate::asking::{Asking, Effect};
 use crate::outside::Outside;
-use crate::sent::{self, Recalled};
+use crate::sent::{self, Given, Recalled};
 use crate::{Action, Hold, Instant, Source};
 
 #[derive(Clone, Debug)]
 pub struct Held {
-    asking: Asking,
-    /// The version and value of the last command, until that ends. The driver may speak of it after the device has left.
-    command: Option<(u64, Number)>,
-    /// One from before the output entered service here, until it ends or the driver is given it.
-    resumed: Option<Recalled>,
+    last: Last,
+    /// When that last changed. Hosts answer out of order, so only younger readings may change it again.
+    changed: Instant,
+    /// If the last answer would have begun or ended a command, but for the age of its readings: how young they must be.
+    awaited: Option<Instant>,
+    /// The last write's version and command, while the device may have that. The driver may speak of it after the device has left.
+    written: Option<(u64, Given)>,
+}
+
+/// The last command that the device was given.
+#[derive(Clone, Copy, Debug)]
+enum Last {
+    /// It has had none since the output entered service here, and no record tells of an earlier one.
+    Unknown,
+    /// It is from before then, and the device cannot be read back.
+    Recalled(Recalled),
+    /// It stands. The plan that last gave it said this of gaps, unless that had it under a lease.
+    Standing(Given, Option<Repeats>),
+    /// The rules have since given no value, which may have been a fault's doing.
+    Interrupted(Number),
+    Ended,
+}
+
+/// How a command that the rules give follows from the last.
+enum Succession {
+    Same,
+    New,
+    /// Only the device or the record of what it was sent can tell.
+    Unclear,
+}
+
+impl Last {
+    fn succeeded_by(self, new: Given) -> Succession {
+        let after = |old: Given| match old.number.zip(new.number) {
+            _ if old.value != new.value => Succession::New,
+            Some((old, new)) if new > old => Succession::New,
+            // Its counter has been reset or restored.
+            Some((old, new)) if new < old => Succession::Unclear,
+            _ => Succession::Same,
+        };
+        match self {
+            Last::Standing(old, _) => after(old),
+            Last::Recalled(Recalled { last: Some((old, _)), is_lost: false })
+                if matches!(after(old), Succession::New) =>
+            {
+                Succession::New
+            }
+            Last::Interrupted(value) if value != new.value => Succession::New,
+            Last::Unknown | Last::Recalled(_) | Last::Interrupted(_) => Succession::Unclear,
+            Last::Ended => Succession::New,
+        }
+    }
 }
 
 impl Held {
     pub fn new(now: Instant) -> Held {
-        Held { asking: Asking::unknown(now), command: None, resumed: None }
+        Held { last: Last::Unknown, changed: now, awaited: None, written: None }
     }
 
     /// The output is out of service, so another may command the device.
     pub fn lose_track(&mut self, now: Instant) {
-        self.asking = Asking::unknown(now);
+        *self = Held { written: self.written, ..Held::new(now) };
     }
 
     /// The keepers know better what the output was last sent, as when an operator has settled that.
     pub fn recall_afresh(&mut self, now: Instant) {
-        (self.asking, self.command) = (Asking::unknown(now), None);
+        *self = Held::new(now);
     }
 
-    /// The value of the command with this version, unless it has ended.
-    pub fn command_with(&self, version: u64) -> Option<Number> {
-        self.command.filter(|&(last, _)| last == version).map(|(_, value)| value)
+    /// The command with this version, unless it has ended.
+    pub fn command_with(&self, version: u64) -> Option<Given> {
+        self.written.filter(|&(last, _)| last == version).map(|(_, given)| given)
     }
 
     /// If it cannot go on until it has an answer from younger readings: how young.
     pub fn awaits(&self) -> Option<Instant> {
-        self.asking.awaits()
+        self.awaited
     }
 
     /// Carries out an admitted command. Gives the version of the write that it made, renewed or let go.
@@ -53,33 +106,27 @@ impl Held {
         writer: &mut Writer,
         out: &mut Outside,
     ) -> Option<u64> {
-        let reads_optional = *kind == OutputKind::Hold { reads_optional: true };
+        let OutputKind::Hold(repeats) = *kind else { return None };
         let was_leased = self.cancel_lease(grant, writer, out);
-        if self.asking.is_unknown() {
-            self.resume(writer, out);
+        if let (Last::Unknown, Some(recalled)) = (self.last, sent::recall(&writer.device, &writer.name, out)) {
+            self.last = Last::Recalled(recalled);
+            // A lease would have ended that command, so only an old disk can have shown one as owed.
+            writer.owed.take_if(|_| recalled.last.is_some());
         }
-        match self.asking.hear(command, grant, reads_optional, out.now)? {
-            Effect::Begins { value, may_be_in_force } => {
-                self.end_command(writer, out);
-                out.counters.writes += 1;
-                self.send(
-                    value,
-                    Hold { asked_until: grant.expires, may_be_in_force, earlier: None },
-                    grant,
-                    writer,
-                    out,
-                );
+        self.awaited = None;
+        match *command {
+            Command::Set(value) => self.give(Given::of(value, None), repeats, grant, writer, out)?,
+            Command::Numbered(value, number) => {
+                self.give(Given::of(value, Some(number)), repeats, grant, writer, out)?
             }
-            Effect::Continues if self.resumed.is_some() => self.hand_over_resumed(command, grant, writer, out),
-            Effect::Continues => writer.renew(grant.expires, out),
-            Effect::MayHaveEnded => return Some(writer.version),
-            Effect::Ends => {
-                self.end_command(writer, out);
+            Command::Hold => {
+                self.note_a_gap(repeats, grant, writer, out)?;
                 // Otherwise the driver must have time to stop the device's own timer.
                 if !was_leased {
                     withdraw(writer, out);
                 }
             }
+            _ => return None,
         }
         writer.note_backer(grant);
         Some(writer.last.as_ref().map_or(0, |last| last.version))
@@ -87,46 +134,98 @@ impl Held {
 
     /// The output is being written under a lease, so no earlier command is in force.
     pub fn end(&mut self, writer: &Writer, out: &mut Outside) {
-        self.end_command(writer, out);
-        self.asking.end(out.now);
-    }
-
-    /// Takes up any command that the device was sent before the output entered service here.
-    fn resume(&mut self, writer: &mut Writer, out: &Outside) {
-        self.resumed = sent::recall(&writer.device, &writer.name, out);
-        let Some(Recalled { last, is_lost }) = self.resumed else { return };
-        self.asking.resume(last.filter(|_| !is_lost).map(|(value, _)| value));
-        // A lease would have ended that command, so only an old disk can have shown one as owed.
-        writer.owed.take_if(|_| last.is_some());
-    }
-
-    /// The rules still give that command. Only the driver can tell whether it has the equipment that was sent it.
-    fn hand_over_resumed(&mut self, command: &Command, grant: &Grant, writer: &mut Writer, out: &mut Outside) {
-        let (Some(resumed), &Command::Set(value)) = (self.resumed.take(), command) else { return };
-        let earlier = Some(resumed.outcome_of(value));
-        self.send(value, Hold { asked_until: grant.expires, may_be_in_force: true, earlier }, grant, writer, out);
-    }
-
-    fn send(&mut self, value: Number, hold: Hold, grant: &Grant, writer: &mut Writer, out: &mut Outside) {
-        let write = writer.numbered((value, Source::Rule), (grant.revision, grant.host.clone()), Term::Hold(hold));
-        self.command = Some((write.version, value));
-        writer.send(write, out);
-    }
-
-    fn end_command(&mut self, writer: &Writer, out: &mut Outside) {
-        (self.command, self.resumed) = (None, None);
+        (self.last, self.changed, self.written) = (Last::Ended, out.now, None);
         sent::note(&writer.device, &writer.name, None, out);
+    }
+
+    /// `None` if its readings are too old.
+    fn give(
+        &mut self,
+        given: Given,
+        repeats: Repeats,
+        grant: &Grant,
+        writer: &mut Writer,
+        out: &mut Outside,
+    ) -> Option<()> {
+        let succession = self.last.succeeded_by(given);
+        if !matches!(succession, Succession::Same) {
+            self.await_younger_readings(grant)?;
+            self.changed = out.now;
+        }
+        match succession {
+            Succession::Same => {
+                writer.renew(grant.expires, out);
+                // A deploy has begun or ceased to number the commands.
+                if let Some((_, written)) = self.written.as_mut().filter(|it| it.1 != given) {
+                    *written = given;
+                    sent::amend(&writer.device, &writer.name, |record| record.number = given.number, out);
+                }
+            }
+            Succession::New => {
+                sent::note(&writer.device, &writer.name, None, out);
+                self.send(given, (false, None), grant, writer, out);
+            }
+            Succession::Unclear => {
+                let earlier = sent::recall(&writer.device, &writer.name, out).map(|it| it.outcome_of(given));
+                self.send(given, (true, earlier), grant, writer, out);
+            }
+        }
+        self.last = Last::Standing(given, Some(repeats));
+        Some(())
+    }
+
+    /// The rules give no value. `None` if that is no news, or if its readings are too old.
+    fn note_a_gap(&mut self, repeats: Repeats, grant: &Grant, writer: &Writer, out: &mut Outside) -> Option<()> {
+        let is_sure = match self.last {
+            // A new program's own timers and states begin at their starts, which is no word on the last one's command.
+            Last::Standing(_, given_under) => given_under == Some(repeats),
+            Last::Recalled(Recalled { last, .. }) => last.is_none_or(|(given, _)| !given.is_interrupted),
+            Last::Unknown | Last::Interrupted(_) | Last::Ended => return None,
+        };
+        self.await_younger_readings(grant)?;
+        match (repeats, self.last) {
+            (Repeats::ByNumber, _) => {}
+            (Repeats::AfterAGap { .. }, _) if is_sure => self.end(writer, out),
+            (_, last) => {
+                if let Last::Standing(given, _) = last {
+                    (self.last, self.changed) = (Last::Interrupted(given.value), out.now);
+                }
+                self.written.iter_mut().for_each(|(_, written)| written.is_interrupted = true);
+                sent::amend(&writer.device, &writer.name, |record| record.is_interrupted = true, out);
+            }
+        }
+        Some(())
+    }
+
+    fn await_younger_readings(&mut self, grant: &Grant) -> Option<()> {
+        self.awaited = (grant.oldest <= self.changed).then_some(self.changed);
+        self.awaited.is_none().then_some(())
+    }
+
+    fn send(
+        &mut self,
+        given: Given,
+        (may_be_in_force, earlier): (bool, Option<Earlier>),
+        grant: &Grant,
+        writer: &mut Writer,
+        out: &mut Outside,
+    ) {
+        let hold = Hold { asked_until: grant.expires, may_be_in_force, earlier, number: given.number };
+        let write =
+            writer.numbered((given.value, Source::Rule), (grant.revision, grant.host.clone()), Term::Hold(hold));
+        self.written = Some((write.version, given));
+        out.counters.writes += u64::from(earlier.is_none());
+        writer.send(write, out);
     }
 
     /// The output has just been declared `hold`, so the computed value that it has is to stay. The same write is given to
     /// the driver again, with no lease. Returns false if there was none to cancel.
     fn cancel_lease(&mut self, grant: &Grant, writer: &mut Writer, out: &mut Outside) -> bool {
-        let Some(last) = &mut writer.last else { return false };
-        let Some(leased_until) = last.deadline() else { return false };
-        (last.lease, last.hold) =
-            (None, Some(Hold { asked_until: grant.expires, may_be_in_force: true, earlier: None }));
-        self.asking.take_over(last.value, leased_until);
-        self.command = Some((last.version, last.value));
+        let Some(last) = writer.last.as_mut().filter(|last| last.deadline().is_some()) else { return false };
+        let hold = Hold { asked_until: grant.expires, may_be_in_force: true, earlier: None, number: None };
+        (last.lease, last.hold) = (None, Some(hold));
+        let given = Given::of(last.value, None);
+        (self.last, self.written) = (Last::Standing(given, None), Some((last.version, given)));
         out.actions.push_back(Action::Write(last.clone()));
         writer.note_backer(grant);
         true

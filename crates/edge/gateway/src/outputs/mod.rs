@@ -129,7 +129,7 @@ impl Outputs {
     }
 
     /// The value of the `hold` command with this version, unless it has ended.
-    pub fn command_with(&self, device: &DeviceName, output: &str, version: u64) -> Option<Number> {
+    pub fn command_with(&self, device: &DeviceName, output: &str, version: u64) -> Option<crate::sent::Given> {
         self.ports.find(device, |port| port.is(device, output))?.held.command_with(version)
     }
 
@@ -345,7 +345,7 @@ impl Port {
             (Some(_), Source::Lapse) => Control::Lapsed,
             // An output that is declared `hold` keeps its value whatever happens, so only its command tells.
             (None, _) => match self.obeyed.as_ref().filter(|_| now < self.basis.expires).map(|it| &it.command) {
-                Some(Command::Set(_)) => Control::Rule,
+                Some(Command::Set(_) | Command::Numbered(..)) => Control::Rule,
                 Some(Command::Hold) => Control::Hold,
                 Some(_) => Control::Failsafe,
                 None => Control::Lapsed,

@@ -139,7 +139,9 @@ impl Port {
     /// An override never actuates an output that is declared `hold`. But a program must not escape one by declaring it so.
     pub fn within_bounds<'a>(&self, Offer { kind, command, .. }: &'a Offer) -> &'a Command {
         match (kind, command) {
-            (OutputKind::Hold { .. }, &Command::Set(value)) if !self.bounding.allowed.includes(value) => {
+            (OutputKind::Hold { .. }, &(Command::Set(value) | Command::Numbered(value, _)))
+                if !self.bounding.allowed.includes(value) =>
+            {
                 &Command::Failsafe
             }
             _ => command,

@@ -7,12 +7,9 @@
 
 use poletop_number::Number;
 use poletop_plan::{Command, Input, Output, PlanName, Revision, StateColumn};
-use poletop_protocol::leaf::Values;
-use poletop_protocol::{Absence, Unread};
 
 use super::{State, States, within};
 use crate::Instant;
-use crate::doubt::{Doubt, Heading, Motion};
 
 /// What an answer says of the readings behind a command.
 #[derive(Clone, Copy)]
@@ -31,9 +28,6 @@ pub struct Evidence<'a> {
     pub restarted: Option<Instant>,
     /// How many gateways the answer lacks that the command could depend on.
     pub missing: u32,
-    pub unread: &'a Unread,
-    /// Whether the command could depend on any ramp among those.
-    pub rests_on_a_ramp: bool,
     /// False for a fail-safe that stands in for a command which was withheld, or could not come.
     pub is_the_rules_own: bool,
     /// If the command could depend on sites that the answer lacks: its plan, and how many gateways those have.
@@ -56,11 +50,6 @@ impl States {
         !input.is_optional && self.find(input, as_of).is_some_and(State::is_untended)
     }
 
-    /// How frames are to name this input, if it is a state whose row is in doubt.
-    pub fn absences(&self, input: &Input, as_of: Revision) -> [Option<Absence>; 2] {
-        self.find(input, as_of).map_or([None; 2], |state| state.doubt.absences())
-    }
-
     /// If this output is a state that cannot go on until it has an answer from younger readings: how young.
     pub fn awaits(&self, Output { device, name, .. }: &Output) -> Option<Instant> {
         let state = self.states.find(device, |state| state.name == *name).filter(|_| !self.is_frozen)?;
@@ -69,7 +58,7 @@ impl States {
 
     /// A state loses nothing by a command that would not move it, even if that is withheld. While it is missing, none shows that.
     pub fn tend_if_at_rest(&mut self, output: &Output, command: &Command, oldest: Instant) {
-        let is_at_rest = |it: &State| it.is_commanded_by(output) && it.motion(command) == Some(Motion::Rests);
+        let is_at_rest = |it: &State| it.is_commanded_by(output) && it.would_move(command) == Some(false);
         if let Some(state) = self.states.find_mut(&output.device, is_at_rest) {
             state.tended = state.tended.map(|tended| tended.max(oldest));
         }
@@ -78,7 +67,7 @@ impl States {
 
 impl State {
     pub(super) fn is_untended(&self) -> bool {
-        self.tended.is_none() || self.timer.is_catching_up
+        self.tended.is_none() || self.timer.is_catching_up()
     }
 
     /// The answer's own command, unless that can have failed for want of this very timer.
@@ -91,7 +80,6 @@ impl State {
         let tends = if self.is_timer() { *command != Command::Failsafe } else { evidence.is_the_rules_own };
         let was_untended = self.is_untended();
         self.tended = self.tended.max(tends.then_some(evidence.oldest));
-        self.timer.is_catching_up &= !matches!(command, Command::Next(_));
         was_untended && !self.is_untended()
     }
 
@@ -111,12 +99,11 @@ impl State {
     /// Returns true if it has jumped, or what frames say of it has changed.
     pub(super) fn obey(&mut self, command: &Command, evidence: Evidence, now: Instant) -> bool {
         let jumps = matches!(command, Command::Next(row) if !self.has_row(row));
-        let (before, doubt) = (self.doubt.absences(), self.doubt_after(command, evidence));
-        let is_disturbed = self.doubt.is_disturbed_by(evidence.unread);
         self.rate = None;
         if matches!(command, Command::Next(_)) && self.is_timer() {
             self.break_spell(now);
         }
+        let was_blind = matches!(command, Command::Next(_)) && self.timer.see_a_dip();
         match command {
             Command::Next(row) if jumps => self.jump(row, now),
             Command::Next(_) if self.is_timer() => {
@@ -127,36 +114,23 @@ impl State {
             Command::Rate(rate) => self.rate = Some((rate.clone(), evidence.expires)),
             _ => {}
         }
-        self.doubt = doubt;
         if matches!(command, Command::Rate(_)) && self.is_timer() {
-            self.lengthen_spell(evidence, is_disturbed, now);
+            self.lengthen_spell(evidence, now);
         }
         let unreached_before = std::mem::replace(&mut self.unreached, evidence.unreached);
-        jumps || self.doubt.absences() != before || self.unreached != unreached_before
+        jumps || was_blind || self.unreached != unreached_before
     }
 
     /// `None` if the rules could not say.
-    pub(super) fn motion(&self, command: &Command) -> Option<Motion> {
-        let step = |((value, rate), column): ((&i128, &Number), &StateColumn)| {
-            within(column, value + i128::from(rate.millionths())).cmp(value)
+    pub(super) fn would_move(&self, command: &Command) -> Option<bool> {
+        let moves = |((value, rate), column): ((&i128, &Number), &StateColumn)| {
+            within(column, value + i128::from(rate.millionths())) != *value
         };
-        let leap = |row: &Values| row.iter().zip(self.row()).map(|(new, old)| new.cmp(&old)).collect();
-        Some(match command {
-            Command::Next(row) if self.has_row(row) => Motion::Rests,
-            Command::Next(row) if *row == self.starts() => Motion::Resets(leap(row)),
-            Command::Next(row) => Motion::Jumps(leap(row)),
-            Command::Rate(rate) => match self.fine.iter().zip(rate).zip(&self.spec.columns).map(step).collect() {
-                Heading::NONE => Motion::Rests,
-                heading => Motion::Runs(heading),
-            },
-            Command::Hold => Motion::Rests,
-            Command::Failsafe | Command::Set(_) => return None,
-        })
-    }
-
-    pub(super) fn doubt_after(&self, command: &Command, evidence: Evidence) -> Doubt {
-        let mut doubt = self.doubt.clone();
-        self.motion(command).into_iter().for_each(|it| doubt.follow(it, evidence.unread, evidence.rests_on_a_ramp));
-        doubt
+        match command {
+            Command::Next(row) => Some(!self.has_row(row)),
+            Command::Rate(rate) => Some(self.fine.iter().zip(rate).zip(&self.spec.columns).any(moves)),
+            Command::Hold => Some(false),
+            _ => None,
+        }
     }
 }

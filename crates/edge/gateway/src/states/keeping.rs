@@ -13,12 +13,11 @@ use poletop_protocol::leaf::Values;
 
 use super::{State, States};
 use crate::Instant;
-use crate::doubt::Doubt;
 use crate::kept::rows::{Columns, Rows};
 use crate::outside::Outside;
 
 /// How often `kept` states are saved if they have moved.
-pub(super) const SAVE_PERIOD: Duration = Duration::from_secs(60);
+const SAVE_PERIOD: Duration = Duration::from_secs(60);
 /// A state whose jump has waited this long for the disk or a host is missing, so that what depends on it fails safe.
 const LONGEST_SAVE: Duration = Duration::from_secs(1);
 /// A row that has been missing for longer is not on its way: its gateway is dead, or no leader can hand it over. The time before a
@@ -90,8 +89,6 @@ pub(super) struct Unsaved {
     editions: Option<(u64, u64)>,
     since: Instant,
     is_overdue: bool,
-    /// What the state is to have once it has jumped.
-    doubt: Doubt,
 }
 
 impl Keeping {
@@ -175,7 +172,7 @@ impl States {
         for copy in copies.iter().filter(|copy| self.keeping.rows.take(copy, current)).collect::<Vec<_>>() {
             let is_meant = |state: &State| state.is_kept() && state.name == copy.name;
             if let Some(state) = self.states.find_mut(&copy.device, is_meant) {
-                state.take_row(copy, !self.keeping.has_caught_up(), now);
+                state.take_row(copy, now);
                 self.edition += 1;
             }
         }
@@ -304,7 +301,9 @@ impl State {
     }
 
     pub(super) fn is_missing(&self) -> bool {
-        !self.custody.is_here() || self.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_overdue)
+        self.timer.is_missing()
+            || !self.custody.is_here()
+            || self.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_overdue)
     }
 
     /// Whether a deploy since it began has dropped it, though a later one may have declared it again.
@@ -317,13 +316,9 @@ impl State {
         self.is_kept() && (self.custody.is_here() || self.unsaved.is_some())
     }
 
-    /// A row that a start has found lacks what a rate had lately added.
-    pub(super) fn take_row(&mut self, row: &SavedState, is_a_start: bool, now: Instant) {
+    pub(super) fn take_row(&mut self, row: &SavedState, now: Instant) {
         self.jump(&row_for(row, &self.spec).unwrap_or_else(|| self.starts()), now);
         (self.rate, self.unsaved, self.setting) = (None, None, Setting::None);
-        if is_a_start {
-            self.begin_to_regain(now);
-        }
         if self.custody.is_here() {
             (self.custody, self.missing_since) = (Custody::Awaited, Some(now));
         }
@@ -349,19 +344,18 @@ impl State {
 
     /// Makes this the jump that waits, and returns true, unless one waits already. Once that is overdue the state
     /// is missing, so a command cannot rest on its old row, and the latest stands.
-    pub(super) fn await_saving(&mut self, row: &Values, doubt: Doubt, now: Instant) -> bool {
+    pub(super) fn await_saving(&mut self, row: &Values, now: Instant) -> bool {
         self.rate = None;
         let (since, is_overdue) = match &mut self.unsaved {
             None => (now, false),
             Some(waiting) if waiting.jump == *row => {
-                waiting.doubt = doubt;
                 return false;
             }
             Some(waiting) if waiting.is_overdue => (waiting.since, true),
             Some(_) => return false,
         };
         self.setting = Setting::Unstamped;
-        self.unsaved = Some(Unsaved { jump: row.clone(), editions: None, since, is_overdue, doubt });
+        self.unsaved = Some(Unsaved { jump: row.clone(), editions: None, since, is_overdue });
         true
     }
 
@@ -370,7 +364,6 @@ impl State {
         let is_done = |(disk, rows)| out.disk.has_synced(disk) && keeping.copied >= rows;
         if let Some(saved) = self.unsaved.take_if(|unsaved| unsaved.editions.is_some_and(is_done)) {
             self.jump(&saved.jump, out.now);
-            self.doubt = saved.doubt;
             if keeping.may_have(&self.device, out) {
                 self.custody = Custody::Here;
             }

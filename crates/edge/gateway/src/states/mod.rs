@@ -11,26 +11,24 @@ mod commands;
 mod keeping;
 mod timer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::kept::Drops;
 use poletop_plan::{
-    Command, DeviceName, Input, NodeId, Output, OutputKind, PlanName, Revision, StateColumn, StateKind, StateSpec,
+    Command, DeviceName, Input, Output, OutputKind, PlanName, Revision, StateColumn, StateKind, StateSpec,
 };
-use poletop_protocol::Absence;
 use poletop_protocol::leaf::Values;
 use poletop_protocol::timing::UNWATCHED;
 
 pub use self::commands::Evidence;
-use self::keeping::{Custody, Keeping, SAVE_PERIOD, Setting, Unsaved, in_order_of};
+use self::keeping::{Custody, Keeping, Setting, Unsaved, in_order_of};
 pub use self::keeping::{Progress, Tenure, Trust};
 use self::timer::Timer;
 use crate::Instant;
 use crate::by_device::{ByDevice, OfDevice};
-use crate::doubt::Doubt;
 use crate::kept::rows::{self, Rows};
 use crate::leaf::OVERLAP;
 use crate::outside::Outside;
@@ -45,6 +43,8 @@ pub struct States {
     /// Those that the newest assignment lacks.
     dropped: ByDevice<Dropped>,
     keeping: Keeping,
+    /// The devices of a first permit, until the next assignment.
+    never_written: BTreeSet<DeviceName>,
     /// Counts jumps, and states that have gone missing, so that a leaf can tell whether there have been any.
     pub edition: u64,
     /// While this is set, no command moves any state.
@@ -76,9 +76,6 @@ struct State {
     /// Whether the last command would have moved it, and was ignored for the age of its readings.
     is_waiting: bool,
     timer: Timer,
-    doubt: Doubt,
-    /// Its row came from the disk or the keepers, without what a rate had lately added. The doubt of that, and by when it will have made that good.
-    regains: Option<(Absence, Instant)>,
     /// The names of its columns.
     columns: Columns,
     recent: Recent,
@@ -112,7 +109,15 @@ impl OfDevice for Dropped {
 impl States {
     pub fn new(rows: Rows) -> States {
         let (states, dropped, keeping) = (ByDevice::default(), ByDevice::default(), Keeping::new(rows));
-        States { states, dropped, keeping, edition: 0, is_frozen: false, assigned: Revision(0) }
+        States {
+            states,
+            dropped,
+            keeping,
+            never_written: BTreeSet::new(),
+            edition: 0,
+            is_frozen: false,
+            assigned: Revision(0),
+        }
     }
 
     /// A state stays if its name and columns do, clamped to the new ranges. Any change to its declaration is a jump.
@@ -179,6 +184,9 @@ impl States {
     /// The row that bounds fail-safes, even while the state is missing. `None` if the gateway has had none of its own.
     pub fn standing(&self, input: &Input, as_of: Revision) -> Option<Values> {
         let state = self.find(input, as_of).filter(|state| self.keeping.has_a_row_of(state))?;
+        if let Some(end) = state.lost_end() {
+            return Some([end][..].into());
+        }
         let value = |wanted: &Arc<str>| state.row().nth(state.spec.columns.iter().position(|it| it.name == *wanted)?);
         input.columns.iter().map(value).collect()
     }
@@ -228,7 +236,7 @@ impl States {
         match command {
             Command::Next(_) if self.is_frozen => state.unreached = evidence.unreached,
             Command::Next(row) if state.must_save(row) => {
-                return state.await_saving(row, state.doubt_after(command, evidence), out.now);
+                return state.await_saving(row, out.now);
             }
             _ if state.unsaved.is_some() => return false,
             _ => {
@@ -280,15 +288,12 @@ impl States {
     pub fn advance(&mut self, out: &mut Outside) {
         for state in self.states.iter_mut().chain(self.dropped.iter_mut().map(|it| &mut it.state)) {
             state.rate.take_if(|_| self.is_frozen);
-            self.edition += u64::from(self.is_frozen && std::mem::take(&mut state.timer.is_catching_up));
+            self.edition += u64::from(self.is_frozen && state.timer.freeze());
             state.integrate(out.now);
             let has_counted = !self.is_frozen && state.follow_spell(out);
             let is_left = state.tended.take_if(|&mut tended| out.has_come(tended + UNWATCHED)).is_some();
             self.edition += u64::from(state.follow_saving(&self.keeping, out) || has_counted || is_left);
             self.edition += u64::from(state.follow_absence(&self.keeping, out));
-            if state.regains.take_if(|it| it.1 <= out.now).is_some_and(|it| Some(it.0) == state.doubt.afresh()) {
-                state.doubt.end();
-            }
         }
         self.copy_leading_forms(out);
     }
@@ -317,11 +322,7 @@ impl State {
     fn afresh(output: &Output, spec: &Arc<StateSpec>, since: Revision, rows: &Rows, out: &Outside) -> State {
         let row = rows.find(&output.device, &output.name).filter(|_| spec.kind == StateKind::Kept);
         let mut state = State::new(output, spec, since, row.map(|row| &row.columns), out);
-        state.doubt.start_afresh();
         state.backdate_row();
-        if row.is_some() {
-            state.begin_to_regain(out.now);
-        }
         state
     }
 
@@ -340,7 +341,7 @@ impl State {
             new.custody = Custody::Here;
             new.setting = if new.is_kept() && !self.is_kept() { Setting::Unstamped } else { Setting::None };
         }
-        State { recent: self.recent.clone(), first_since: self.first_since, doubt: self.doubt.clone(), ..new }
+        State { recent: self.recent.clone(), first_since: self.first_since, ..new }
     }
 
     fn new(
@@ -351,7 +352,6 @@ impl State {
         out: &Outside,
     ) -> State {
         let now = out.now;
-        let name = NodeId::of(&format!("{} {} {} {}", output.name, output.device, out.links.boot(), now.0)).0 as u32;
         let mut state = State {
             device: output.device.clone(),
             name: output.name.clone(),
@@ -367,8 +367,6 @@ impl State {
             jumped: now,
             is_waiting: false,
             timer: Timer::new(spec),
-            doubt: Doubt::new(name, spec.is_timer(), earlier.is_none()),
-            regains: None,
             columns: spec.columns.iter().map(|column| column.name.clone()).collect(),
             recent: Recent::default(),
             unsaved: None,
@@ -391,11 +389,6 @@ impl State {
         self.recent.note_coarsely(Instant::LONG_AGO, &self.columns, Some(self.row().collect()));
     }
 
-    fn begin_to_regain(&mut self, now: Instant) {
-        self.doubt.start_afresh();
-        self.regains = self.doubt.afresh().map(|it| (it, now + SAVE_PERIOD + UNWATCHED));
-    }
-
     /// What the forms of one state share.
     fn line(&self) -> (&DeviceName, &str, Revision) {
         (&self.device, &self.name, self.first_since)
@@ -412,7 +405,6 @@ impl State {
         let row: Values = self.spec.columns.iter().filter_map(value).collect();
         let jumps = leader.jumped >= self.jumped && !self.has_row(&row);
         (self.rate, self.timer.held_until, self.tended) = (None, None, self.tended.max(leader.tended));
-        self.doubt.clone_from(&leader.doubt);
         self.set(&row);
         if jumps {
             self.jumped = now.max(leader.jumped + Duration::from_micros(1));
@@ -453,7 +445,6 @@ impl State {
     fn jump(&mut self, row: &[Number], now: Instant) {
         self.set(row);
         (self.jumped, self.timer.held_until) = (now, None);
-        self.doubt.end();
     }
 
     fn integrate(&mut self, now: Instant) {

@@ -3,22 +3,27 @@
 //! A timer has no rate of its own. Each answer says since when its atom has held, and on how young readings, and the timer
 //! shows the whole seconds between those. So it counts nothing that has not been seen.
 //!
-//! A change that could have made a timer's atom false starts it again, unless it has ended. It then stays so while the new atom holds,
-//! unless a change in between has left the atom no way to hold.
+//! A change that could have made a timer's atom false starts it again, unless it has ended. It then stays so while the new atom holds.
+//!
+//! A fault never takes an end back. A timer that may have ended, and cannot show that its atom has held since, is *blind*: it counts
+//! again, and is missing until it has ended or has seen a dip. One that is `afresh` is blind only if it is about to end again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_plan::{Input, Output, OutputKind, Revision, StateSpec, TimedAtom};
+use poletop_number::Number;
+use poletop_plan::{DeviceName, Input, Output, OutputKind, Revision, StateSpec, TimedAtom};
 use poletop_protocol::timing::{DATING_ERROR, LEASE, REMEMBERED, TICK, UNWATCHED};
 
 use super::{Evidence, FINE, State, States, fine, within};
-use crate::Instant;
+use crate::leaf::OVERLAP;
 use crate::outside::Outside;
+use crate::{Gateway, Instant, Saved};
 
 /// What a state has besides if it is a timer.
 pub(super) struct Timer {
-    /// It had ended when it was last watched, and may be about to again. To show less would lift its cut for a moment.
-    pub(super) is_catching_up: bool,
+    is_afresh: bool,
+    blind: Option<Blind>,
     /// While it is counting: its atom has held on every reading until this.
     pub(super) held_until: Option<Instant>,
     /// How much later than `jumped` its spell may really have begun.
@@ -31,14 +36,22 @@ pub(super) struct Timer {
     planned: Instant,
     /// The atom that it counts on.
     atom: Option<TimedAtom>,
-    /// Each plan that came from then on follows one that could have made that false, and that may never command it.
-    atom_doubted: Option<Instant>,
+    /// The plans that could have made that false and have yet to command it: when each came, and its atom if that is known.
+    narrowings: Vec<(Instant, Option<TimedAtom>)>,
     /// Until when the old atom was seen to hold, before the last plan that could have made it false.
     atom_narrowed: Instant,
     /// When an answer first showed that atom to hold, if it has had another. `NEVER` until then.
     atom_seen: Instant,
     /// The spell that a dip has just broken off.
     broken: Option<Broken>,
+}
+
+/// What a timer last knew of itself.
+#[derive(Clone, Copy, PartialEq)]
+enum Blind {
+    HadEnded,
+    /// An earlier start or another gateway had it.
+    MayHaveEnded,
 }
 
 /// An answer joins readings of different ages, so it can show a dip that never was: one reading has fallen, and a calm
@@ -50,6 +63,7 @@ struct Broken {
     held_until: Instant,
     dating_error: Duration,
     planned: Instant,
+    blind: Option<Blind>,
     /// When the latest dip was first heard of.
     at: Instant,
 }
@@ -57,14 +71,15 @@ struct Broken {
 impl Timer {
     pub(super) fn new(spec: &StateSpec) -> Timer {
         Timer {
-            is_catching_up: false,
+            is_afresh: spec.is_afresh(),
+            blind: None,
             held_until: None,
             dating_error: Duration::ZERO,
             missing: 0,
             lost_a_gateway: Instant::LONG_AGO,
             planned: Instant::LONG_AGO,
             atom: spec.atom().cloned(),
-            atom_doubted: None,
+            narrowings: Vec::new(),
             atom_narrowed: Instant::LONG_AGO,
             atom_seen: Instant::LONG_AGO,
             broken: None,
@@ -73,18 +88,71 @@ impl Timer {
 
     /// An assignment that declares it so has come. Commands may go on coming from older plans for a while.
     pub(super) fn expect(&mut self, spec: &StateSpec, now: Instant) {
-        let is_narrowed = self.atom.as_ref().zip(spec.atom()).is_some_and(|(old, new)| !old.implies(new));
-        self.atom_doubted = self.atom_doubted.or(is_narrowed.then_some(now));
+        let Some((old, new)) = self.atom.as_ref().zip(spec.atom()) else { return };
+        if !old.implies(new) && self.narrowings.last().is_none_or(|(_, last)| last.as_ref() != Some(new)) {
+            self.narrowings.push((now, Some(new.clone())));
+        }
+        // No plan that old can command it any more.
+        let unknown = self.narrowings.partition_point(|&(came, _)| now - came > OVERLAP);
+        if unknown > 1 {
+            let came = self.narrowings[0].0;
+            self.narrowings.splice(..unknown, [(came, None)]);
+        }
+        self.is_afresh = spec.is_afresh();
+    }
+
+    /// Whether it is missing, also in the past that other timers read.
+    pub(super) fn is_missing(&self) -> bool {
+        self.blind.is_some() && !self.is_afresh
+    }
+
+    /// Whether it is `afresh`, and to show less than its end would lift its cut only for a moment.
+    pub(super) fn is_catching_up(&self) -> bool {
+        self.blind.is_some() && self.is_afresh
+    }
+
+    /// It will not end while states stand still. Returns true if it was catching up.
+    pub(super) fn freeze(&mut self) -> bool {
+        self.blind.take_if(|_| self.is_afresh).is_some()
+    }
+
+    /// Returns true if it was blind.
+    pub(super) fn see_a_dip(&mut self) -> bool {
+        self.blind.take().is_some()
     }
 }
 
 impl States {
-    /// This timer may have missed a change that could have made its atom false. If it `was_false` for certain, even its end is taken back.
+    /// The assignment of this revision has been followed. Unless this start `was_serving` its device, a timer that is new here may have run
+    /// in another start or at another gateway.
+    pub fn blind_new_timers(&mut self, revision: Revision, was_serving: impl Fn(&DeviceName) -> bool, saved: &Saved) {
+        let never_written = std::mem::take(&mut self.never_written);
+        let is_new = |state: &&mut State| state.is_timer() && !state.timer.is_afresh && state.first_since == revision;
+        let may_have_run = |state: &&mut State| !was_serving(&state.device) && !never_written.contains(&state.device);
+        for state in self.states.iter_mut().filter(is_new).filter(may_have_run) {
+            let had_ended = saved.ended_timers.contains(&(state.device.clone(), state.name.clone()));
+            state.timer.blind = Some(if had_ended { Blind::HadEnded } else { Blind::MayHaveEnded });
+        }
+    }
+
+    /// No gateway has ever written to these devices, so none of their timers can have had any effect.
+    pub fn trust_new_timers(&mut self, devices: &[DeviceName]) {
+        self.never_written = devices.iter().cloned().collect();
+        for state in self.states.iter_mut().filter(|state| self.never_written.contains(&state.device)) {
+            self.edition += u64::from(state.timer.blind.take_if(|it| *it == Blind::MayHaveEnded).is_some());
+        }
+    }
+
+    /// This timer has missed a change that could have made its atom false, or that `was_false` for certain.
     pub fn doubt_atom(&mut self, Output { device, name, .. }: &Output, was_false: bool, before: Instant) {
         self.edition += u64::from(was_false);
         match self.states.find_mut(device, |state| state.is_timer() && state.name == *name) {
-            Some(timer) if was_false => timer.start_again(before),
-            Some(timer) => timer.timer.atom_doubted = Some(before),
+            Some(state) if was_false => {
+                state.start_again(before);
+                // A host says the same of a timer that was at another gateway then.
+                state.timer.blind.take_if(|blind| *blind == Blind::HadEnded);
+            }
+            Some(state) => state.timer.narrowings.insert(0, (before, None)),
             None => {}
         }
     }
@@ -94,6 +162,21 @@ impl States {
     pub fn ended_as_of(&self, input: &Input, as_of: Revision, planned: Instant) -> Option<Instant> {
         let state = self.find(input, as_of).filter(|state| state.has_ended())?;
         state.timer.held_until.map(|until| if state.timer.planned < planned { until - REMEMBERED } else { until })
+    }
+}
+
+impl Gateway {
+    /// So that their cuts bound the fail-safes of the next start too.
+    pub(crate) fn save_ended_timers(&mut self) {
+        let has_ended = |input: &&Input| {
+            let is_so = |state: &State| state.name == input.name && (state.has_ended() || state.lost_end().is_some());
+            self.devices.states.states.find(&input.device, is_so).is_some()
+        };
+        let ended = self.bounding_states().map(|(input, _)| input).filter(has_ended);
+        let ended = BTreeSet::from_iter(ended.map(|input| (input.device.clone(), input.name.clone())));
+        if ended != self.out.disk.saved().ended_timers {
+            self.out.disk.hint(|saved| saved.ended_timers = ended);
+        }
     }
 }
 
@@ -109,6 +192,7 @@ impl State {
     /// No answer so far vouches for anything any longer.
     pub(super) fn void_spell(&mut self, now: Instant) {
         if self.is_timer() {
+            self.lose_sight();
             (self.jumped, self.timer.held_until) = (now, self.timer.held_until.and(Some(Instant::LONG_AGO)));
             self.timer.broken = None;
         }
@@ -117,7 +201,8 @@ impl State {
     /// Commands now come from the plan of this output, which came at that time. Returns true if it has started again.
     pub(super) fn follow_atom(&mut self, output: &Output, planned: Instant) -> bool {
         let OutputKind::State(spec) = &output.kind else { return false };
-        let was_narrowed = self.timer.atom_doubted.take_if(|from| *from <= planned).is_some();
+        let passed = Vec::from_iter(self.timer.narrowings.extract_if(.., |&mut (came, _)| came <= planned));
+        let was_narrowed = !passed.is_empty();
         if spec.atom() == self.timer.atom.as_ref() && !was_narrowed {
             return false;
         }
@@ -128,11 +213,30 @@ impl State {
         }
         (self.timer.atom_narrowed, self.timer.broken) =
             (self.timer.held_until.map_or(planned, |until| planned.min(until)), None);
-        if self.has_ended() {
+        // The past that answers bring is of the new atom alone.
+        let is_shown = |(_, atom): &(_, Option<TimedAtom>)| {
+            spec.atom().zip(atom.as_ref()).is_some_and(|(new, it)| new.implies(it))
+        };
+        if self.has_ended() && (self.timer.is_afresh || passed.iter().all(is_shown)) {
             return false;
         }
+        self.lose_sight();
         self.start_again(planned);
         true
+    }
+
+    /// For a timer that is missing, and had ended. Its cut goes on bounding fail-safes.
+    pub(super) fn lost_end(&self) -> Option<Number> {
+        let has_lost_it = self.timer.is_missing() && self.timer.blind == Some(Blind::HadEnded);
+        self.spec.columns.first().filter(|_| has_lost_it).map(|column| column.high)
+    }
+
+    /// Nobody can say that its atom has held all along.
+    fn lose_sight(&mut self) {
+        if self.has_ended() {
+            self.timer.blind = Some(Blind::HadEnded);
+            self.set(&self.starts());
+        }
     }
 
     /// A timer counts nothing from before then.
@@ -146,9 +250,8 @@ impl State {
     }
 
     /// A timer starts again from the first moment that the answer shows, unless earlier answers have covered that. They
-    /// have not covered what a gateway that they lacked now tells, nor what a new plan makes of the past. A dip may be a
-    /// fault's doing if the answer `is_disturbed`, and a deploy's if it is from before the plan.
-    pub(super) fn lengthen_spell(&mut self, evidence: Evidence, is_disturbed: bool, now: Instant) {
+    /// have not covered what a gateway that they lacked now tells, nor what a new plan makes of the past.
+    pub(super) fn lengthen_spell(&mut self, evidence: Evidence, now: Instant) {
         let Evidence { oldest, held_since: Some(since), follows_a_dip, planned, restarted, missing, .. } = evidence
         else {
             return;
@@ -177,8 +280,12 @@ impl State {
             Some(until) if since + DATING_ERROR > until || is_told_late => since,
             Some(_) => self.jumped,
         };
+        // A gateway that has restarted shows its readings as missing until then. And before its plan came, another atom counted.
+        let is_of_another_atom = since <= planned && planned - self.timer.atom_narrowed <= UNWATCHED;
+        let has_seen_a_dip = follows_a_dip && restarted.is_none() && !is_of_another_atom;
         if start > self.jumped + DATING_ERROR && follows_a_dip {
             self.break_spell(now);
+            self.timer.blind.take_if(|_| has_seen_a_dip && self.timer.held_until.is_some());
         }
         (self.timer.missing, self.timer.planned) = (missing, planned);
         let dating_error = evidence.begun_by(since, now) - start.max(self.jumped);
@@ -187,8 +294,8 @@ impl State {
         } else if missing == 0 && self.timer.held_until <= Some(oldest) {
             self.timer.dating_error = self.timer.dating_error.min(dating_error);
         }
-        if start > self.jumped && self.has_ended() && (is_disturbed || !follows_a_dip || since <= planned) {
-            self.doubt.start_afresh();
+        if start > self.jumped && !has_seen_a_dip && !self.timer.is_afresh {
+            self.lose_sight();
         }
         (self.jumped, self.timer.held_until) = (self.jumped.max(start), self.timer.held_until.max(Some(oldest)));
     }
@@ -199,10 +306,16 @@ impl State {
         if self.timer.held_until.is_none() {
             return;
         }
-        let State { jumped, timer: Timer { dating_error, planned, .. }, .. } = *self;
+        let State { jumped, timer: Timer { dating_error, planned, blind, .. }, .. } = *self;
         let whole = self.timer.held_until.filter(|_| self.timer.missing == 0);
-        let spell =
-            self.timer.broken.or(whole.map(|held_until| Broken { jumped, held_until, dating_error, planned, at }));
+        let spell = self.timer.broken.or(whole.map(|held_until| Broken {
+            jumped,
+            held_until,
+            dating_error,
+            planned,
+            blind,
+            at,
+        }));
         self.timer.broken = spell.map(|spell| Broken { at, ..spell });
     }
 
@@ -213,6 +326,7 @@ impl State {
         if missing == 0 && planned == broken.planned && restarted.max(Some(begun_by)) <= Some(broken.held_until) {
             (self.jumped, self.timer.held_until, self.timer.dating_error) =
                 (broken.jumped, Some(oldest), broken.dating_error);
+            self.timer.blind = broken.blind;
         }
     }
 
@@ -226,12 +340,10 @@ impl State {
     /// that the atom has held while nobody watched. Returns true if its row has changed.
     pub(super) fn follow_spell(&mut self, out: &mut Outside) -> bool {
         let Some(until) = self.timer.held_until else { return false };
-        let before = (self.fine.clone(), self.is_untended());
-        if out.has_come(until + UNWATCHED) {
-            if self.has_ended() {
-                self.doubt.start_afresh();
-                self.timer.is_catching_up = true;
-            }
+        let before = (self.fine.clone(), self.tended.is_some(), self.timer.blind);
+        // A count is kept for as long as the next answer's past could join up with it.
+        if out.has_come(until + if self.has_ended() { UNWATCHED } else { REMEMBERED - DATING_ERROR }) {
+            self.lose_sight();
             self.set(&self.starts());
             (self.timer.held_until, self.tended) = (None, None);
         } else if let Some(column) = self.spec.columns.first() {
@@ -239,11 +351,10 @@ impl State {
             let has_passed = out.has_come(self.jumped + self.timer.dating_error + whole(until + TICK));
             let counted = if has_passed { until + TICK } else { out.now - self.timer.dating_error };
             self.fine[0] = within(column, fine(column.start) + whole(counted).as_micros() as i128 * FINE);
-            self.timer.is_catching_up &= !self.has_ended() && self.ends() <= out.now + LEASE;
+            if self.has_ended() || self.timer.is_afresh && self.ends() > out.now + LEASE {
+                self.timer.blind = None;
+            }
         }
-        if self.has_ended() {
-            self.doubt.end();
-        }
-        self.fine != before.0 || self.is_untended() != before.1
+        (&self.fine, self.tended.is_some(), self.timer.blind) != (&before.0, before.1, before.2)
     }
 }

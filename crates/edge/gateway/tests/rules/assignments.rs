@@ -253,6 +253,7 @@ fn dismiss(rig: &mut Rig, sealer: &'static str, revision: u64) {
     let (revision, hosts) = (Revision(revision), Vec::new());
     let permit = Permit {
         series: Default::default(),
+        is_first: false,
         states: Vec::new(),
         commands: Vec::new(),
         gateway,

@@ -4,21 +4,20 @@ use poletop_gateway::Saved;
 use poletop_gateway::Source::{Lapse, Rule};
 use poletop_plan::permit::{Holding, SentCommand, Terms, VERSIONS_IN_A_PERMIT, number_at};
 use poletop_plan::write::Delivery;
-use poletop_plan::{Command, OutputKind, Revision};
-use poletop_protocol::Absence::{self, Optional};
+use poletop_plan::{Command, OutputKind, Repeats, Revision};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{Keepers, Plan, device, leased, output, revocation};
+use crate::host::{Keepers, Plan, SURE, device, leased, output, revocation};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 type Happening = fn(&mut Rig);
 
 pub fn with_tap(revision: u64) -> Plan {
-    Plan::new(revision, [output("tap", OutputKind::Hold { reads_optional: false })])
+    Plan::new(revision, [output("tap", SURE)])
 }
 
-fn with_optional_input() -> Plan {
-    Plan::new(1, [output("tap", OutputKind::Hold { reads_optional: true })])
+pub fn with_optional_input(revision: u64) -> Plan {
+    Plan::new(revision, [output("tap", OutputKind::Hold(Repeats::IfNotShown))])
 }
 
 /// The rules have asked for 3, and it has been written.
@@ -45,17 +44,9 @@ fn may_be_in_force(rig: &Rig) -> bool {
 
 #[test]
 fn missing_data_silence_and_a_new_revision_end_no_command() {
-    let troubles: [Happening; 4] = [
-        |rig| answer(rig, [Command::Failsafe]),
-        |rig| {
-            rig.wait(LEASE);
-            answer(rig, Answer { missing: 1, ..[Command::Hold].into() });
-        },
-        |_| {},
-        |rig| rig.deploy(with_tap(2)),
-    ];
+    let troubles: [Happening; 3] = [|rig| answer(rig, [Command::Failsafe]), |_| {}, |rig| rig.deploy(with_tap(2))];
     for trouble in troubles {
-        let mut rig = asked_under(with_optional_input());
+        let mut rig = asked();
         trouble(&mut rig);
         rig.wait(LEASE * 2);
         answer(&mut rig, [set(3.0)]);
@@ -89,7 +80,6 @@ fn after_a_start_or_a_deploy_that_restores_the_output_the_device_decides() {
         let mut rig = asked();
         interrupt(&mut rig);
         rig.wait(START);
-        // A timer that the command rests on has started again too.
         answer(&mut rig, [Command::Hold]);
         answer(&mut rig, [set(3.0)]);
         assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(3.0, Rule)], true));
@@ -98,22 +88,51 @@ fn after_a_start_or_a_deploy_that_restores_the_output_the_device_decides() {
 
 #[test]
 fn if_a_fault_may_have_ended_a_command_the_device_decides_on_the_same_value() {
-    let faults: [(Plan, Happening); 3] = [
-        (with_tap(1), |rig| rig.wait(LEASE)),
-        (with_tap(1), |rig| answer(rig, [Command::Failsafe])),
-        (with_optional_input(), |_| {}),
-    ];
-    for ((plan, fault), value) in faults.into_iter().flat_map(|it| [(it.clone(), 3.0), (it, 4.0)]) {
-        let mut rig = asked_under(plan);
-        fault(&mut rig);
-        answer(&mut rig, [Command::Hold]);
-        answer(&mut rig, [set(value)]);
-        assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(value, Rule)], value == 3.0));
+    let other_timers = Plan::new(2, [output("tap", OutputKind::Hold(Repeats::AfterAGap { memory: 1 }))]);
+    for (plan, value) in
+        [with_optional_input(2), other_timers].into_iter().flat_map(|it| [(it.clone(), 3.0), (it, 4.0)])
+    {
+        let mut rig = asked();
+        rig.deploy(plan.clone());
+        for is_the_first_gap in [true, false] {
+            let is_sure = !is_the_first_gap && plan.outputs[0].kind != OutputKind::Hold(Repeats::IfNotShown);
+            answer(&mut rig, [Command::Hold]);
+            answer(&mut rig, [set(value)]);
+            let is_new = is_sure || is_the_first_gap && value != 3.0;
+            assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(value, Rule)], !is_new));
+        }
     }
 }
 
 #[test]
-fn a_dead_gateway_keeps_no_command_from_ending_unless_the_output_reads_an_optional_input() {
+fn any_gap_ends_a_command_to_an_output_that_is_sure() {
+    let before: [Happening; 3] =
+        [|rig| rig.wait(LEASE), |rig| answer(rig, [Command::Failsafe]), |rig| rig.deploy(with_tap(2))];
+    for happening in before {
+        let mut rig = asked();
+        happening(&mut rig);
+        [Command::Hold, set(3.0)].into_iter().for_each(|command| answer(&mut rig, [command]));
+        assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(3.0, Rule)], false));
+    }
+}
+
+#[test]
+fn a_numbered_command_is_new_if_its_value_is_or_its_number_has_risen() {
+    let mut rig = asked();
+    rig.deploy(Plan::new(2, [output("tap", OutputKind::Hold(Repeats::ByNumber))]));
+    // The first only gives the standing command a number.
+    for (value, number, is_new) in
+        [(3, 5, None), (3, 6, Some(true)), (4, 6, Some(true)), (4, 6, None), (4, 1, Some(false)), (4, 2, Some(true))]
+    {
+        let [value, number] = [value, number].map(|it| poletop_number::Number::from_f64(it.into()));
+        answer(&mut rig, [Command::Numbered(value, number)]);
+        assert_eq!(rig.written().first().map(|_| !may_be_in_force(&rig)), is_new, "{value} as {number}");
+        answer(&mut rig, [Command::Hold]);
+    }
+}
+
+#[test]
+fn a_dead_gateway_keeps_no_command_from_ending() {
     let mut rig = asked();
     // An answer that lacks a gateway is believed only once the whole one is old.
     rig.wait(LEASE);
@@ -121,80 +140,6 @@ fn a_dead_gateway_keeps_no_command_from_ending_unless_the_output_reads_an_option
         answer(&mut rig, Answer { missing: 1, ..[command].into() });
     }
     assert_eq!(rig.written(), [(3.0, Rule)]);
-}
-
-/// Gives a command that is in force these answers, each lacking so many optional readings. Counts the writes.
-fn writes_after<const N: usize>(answers: [(Command, u32); N]) -> usize {
-    let mut rig = asked_under(with_optional_input());
-    answers.into_iter().for_each(|(command, unread)| answer(&mut rig, Answer { unread, ..[command].into() }));
-    rig.written().len()
-}
-
-#[test]
-fn an_optional_reading_that_goes_and_comes_back_ends_no_command() {
-    assert_eq!(writes_after([(Command::Hold, 1), (set(3.0), 0)]), 0);
-    assert_eq!(writes_after([(Command::Hold, 1), (Command::Hold, 2), (set(3.0), 1)]), 0);
-}
-
-#[test]
-fn an_optional_reading_that_is_lost_for_good_swallows_no_command() {
-    assert_eq!(writes_after([(set(3.0), 1), (Command::Hold, 1), (set(3.0), 1)]), 1);
-    assert_eq!(writes_after([(Command::Hold, 1), (set(3.0), 1), (set(3.0), 1)]), 1);
-}
-
-#[test]
-fn a_value_that_returns_on_readings_from_before_its_gap_waits_for_younger_ones() {
-    let mut rig = asked_under(with_optional_input());
-    rig.wait(ms(1_000));
-    for (command, age, writes) in [(Command::Hold, 0, 0), (set(3.0), 600, 0), (set(3.0), 0, 1)] {
-        answer(&mut rig, Answer { unread: 1, age: ms(age), ..[command].into() });
-        assert_eq!(rig.written().len(), writes);
-    }
-}
-
-/// The same, where each answer lacks these.
-fn writes_after_lacking<const N: usize>(plan: Plan, answers: [(Command, Vec<Absence>); N]) -> usize {
-    let mut rig = asked_under(plan);
-    answers.into_iter().for_each(|(command, absences)| answer(&mut rig, Answer { absences, ..[command].into() }));
-    rig.written().len()
-}
-
-#[test]
-fn an_optional_reading_that_goes_just_as_others_return_ends_no_command() {
-    for others in [1, 2, 100] {
-        let others = || (1..=others).map(Optional).collect();
-        let answers = [(set(3.0), others()), (Command::Hold, vec![Optional(0)]), (set(3.0), vec![])];
-        assert_eq!(writes_after_lacking(with_optional_input(), answers), 0);
-    }
-    let many = |first| (first..first + 100).map(Optional).collect();
-    let answers = [(set(3.0), many(0)), (Command::Hold, many(1)), (set(3.0), many(0))];
-    assert_eq!(writes_after_lacking(with_optional_input(), answers), 0);
-}
-
-#[test]
-fn an_optional_reading_that_returns_just_as_another_goes_begins_no_command() {
-    let answers = [(Command::Hold, vec![Optional(0)]), (set(3.0), vec![Optional(1)])];
-    assert_eq!(writes_after_lacking(with_optional_input(), answers), 0);
-}
-
-#[test]
-fn a_command_that_rests_on_a_reading_being_missing_is_given_each_time_that_it_goes() {
-    let answers = [(set(3.0), vec![Optional(0)]), (Command::Hold, vec![]), (set(3.0), vec![Optional(0)])];
-    assert_eq!(writes_after_lacking(with_optional_input(), answers), 1);
-}
-
-#[test]
-fn a_state_that_has_started_afresh_ends_no_command_until_it_is_sure_of_its_row() {
-    let unsure = || vec![Absence::Timer(0)];
-    let both = || vec![Absence::Timer(0), Absence::Timer(1)];
-    for (gap, after) in [(unsure(), vec![]), (both(), unsure())] {
-        assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, gap), (set(3.0), after)]), 0);
-    }
-    // The value is back though the state is still unsure, so that was not why it had gone.
-    assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, unsure()), (set(3.0), unsure())]), 1);
-    let ended = [(Command::Hold, unsure()), (Command::Hold, vec![]), (set(3.0), vec![])];
-    let unrelated = [(set(3.0), unsure()), (Command::Hold, unsure()), (set(3.0), unsure())];
-    assert_eq!([ended, unrelated].map(|answers| writes_after_lacking(with_tap(1), answers)), [1, 1]);
 }
 
 /// Its output cannot be read back, and has had no command.
@@ -227,7 +172,7 @@ fn a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot
         for _ in 0..2 {
             let disk = rig.disk.clone();
             restart(&mut rig, disk);
-            answer(&mut rig, Answer { absences: vec![Absence::Timer(0)], ..[Command::Hold].into() });
+            answer(&mut rig, [Command::Failsafe]);
             answer(&mut rig, [set(3.0)]);
             assert!(rig.written().is_empty(), "the command was given again");
             assert_eq!(rig.gateway.in_force().next().unwrap().value.to_f64(), 3.0);
@@ -444,20 +389,12 @@ fn a_value_that_was_leased_is_ended_only_by_readings_from_after_its_write() {
 }
 
 #[test]
-fn a_new_plan_ends_no_command_for_want_of_anything_even_if_the_old_one_did_without_it() {
-    let olds = [Plan::new(1, [leased("tap", 0.0)]), with_optional_input()];
-    for (old, absence) in olds.iter().flat_map(|old| [(old, Absence::Timer(0)), (old, Optional(0))]) {
-        for lacked_before in [vec![], vec![absence]] {
-            let mut rig = Rig::new(old.clone());
-            answer(&mut rig, Answer { absences: lacked_before, ..[set(3.0)].into() });
-            let version = rig.last().version;
-            rig.deploy(Plan::new(2, [output("tap", OutputKind::Hold { reads_optional: true })]));
-            answer(&mut rig, Answer { absences: vec![absence], ..[Command::Hold].into() });
-            answer(&mut rig, [set(3.0)]);
-            assert_eq!(rig.last().version, version, "{absence:?}");
-            answer(&mut rig, [Command::Hold]);
-            answer(&mut rig, [set(3.0)]);
-            assert_eq!(rig.last().version, version + 1, "{absence:?}");
-        }
+fn the_first_gap_after_a_lease_leaves_the_same_value_to_the_device() {
+    let mut rig = Rig::new(Plan::new(1, [leased("tap", 0.0)]));
+    answer(&mut rig, [set(3.0)]);
+    rig.deploy(with_tap(2));
+    for is_the_first_gap in [true, false] {
+        [Command::Hold, set(3.0)].into_iter().for_each(|command| answer(&mut rig, [command]));
+        assert_eq!(may_be_in_force(&rig), is_the_first_gap);
     }
 }

@@ -40,6 +40,9 @@ pub fn leased(name: &str, failsafe: f64) -> Output {
     output(name, OutputKind::Leased { failsafe: Number::from_f64(failsafe) })
 }
 
+/// A `hold` output whose command any gap ends.
+pub const SURE: OutputKind = OutputKind::Hold(poletop_plan::Repeats::AfterAGap { memory: 0 });
+
 pub fn output(name: &str, kind: OutputKind) -> Output {
     Output { device: device(), name: name.into(), kind }
 }
@@ -52,7 +55,6 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         lane: 0,
         is_optional: false,
         is_timed: false,
-        is_held: false,
         is_scheduled: false,
         known_as: None,
     }
@@ -217,6 +219,7 @@ impl Keepers {
         self.weighed.extend(inventory.flat_map(|it| &it.overrides).map(|piece| piece.id()));
         let (number, revision, terms) = (number_at(self.index), Revision(self.revision), self.terms.clone());
         let permit = Permit {
+            is_first: false,
             gateway: id(GATEWAY),
             nonce,
             number,

@@ -1,14 +1,14 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
-use poletop_plan::{Command, OutputKind, PlanName, Revision};
+use poletop_plan::{Command, PlanName, Revision};
 use poletop_protocol::edge::{Down, Header, Post};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::timing::{LEASE, TICK};
 use poletop_protocol::{LogicalClock, Remote, Waypoint};
 
 use crate::assignments::after_revoking;
-use crate::host::{GATEWAY, HOSTS, Plan, id, leased, output};
+use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 pub fn limited() -> Rig {
@@ -372,7 +372,7 @@ fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_a
 
 #[test]
 fn a_new_plan_that_changes_an_outputs_kind_does_not_take_it_back_on_older_readings() {
-    let [leased, held] = [leased("limit", 1.5), output("limit", OutputKind::Hold { reads_optional: false })];
+    let [leased, held] = [leased("limit", 1.5), output("limit", SURE)];
     for (before, after) in [(held.clone(), leased.clone()), (leased, held)] {
         let mut rig = Rig::new(Plan::new(1, [before]));
         for value in [9.0, 8.0] {
@@ -618,7 +618,7 @@ fn a_dropped_output_is_no_longer_tallied() {
 
 #[test]
 fn an_output_that_is_declared_hold_is_written_when_the_rules_ask_and_otherwise_left() {
-    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold { reads_optional: false })]));
+    let mut rig = Rig::new(Plan::new(1, [output("tap", SURE)]));
     assert!(rig.writes.is_empty());
     for (host, command) in [(0, set(3.0)), (1, set(3.0)), (0, Command::Hold), (0, Command::Failsafe)] {
         rig.answer(host, [command]);
@@ -633,7 +633,7 @@ fn an_output_that_is_declared_hold_is_written_when_the_rules_ask_and_otherwise_l
 
 #[test]
 fn a_held_value_gets_no_more_time_than_a_lease_once_its_output_has_a_failsafe() {
-    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold { reads_optional: false })]));
+    let mut rig = Rig::new(Plan::new(1, [output("tap", SURE)]));
     rig.answer(0, [set(3.0)]);
     let ends = rig.now + LEASE;
     rig.deploy(Plan::new(2, [leased("tap", 0.0)]));
@@ -644,7 +644,7 @@ fn a_held_value_gets_no_more_time_than_a_lease_once_its_output_has_a_failsafe() 
 
 #[test]
 fn the_failsafe_of_an_output_that_is_dropped_or_declared_hold_is_not_kept_in_force_until_it_is_leased_again() {
-    for outputs in [vec![], vec![output("limit", OutputKind::Hold { reads_optional: false })]] {
+    for outputs in [vec![], vec![output("limit", SURE)]] {
         let mut rig = limited();
         rig.deploy(Plan::new(2, outputs));
         rig.wait(LEASE);

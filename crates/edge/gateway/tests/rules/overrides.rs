@@ -8,7 +8,7 @@ use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, Content, Directive, Headcount, Subject};
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
-use poletop_plan::{Command, OutputKind, Revision};
+use poletop_plan::{Command, Revision};
 use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
@@ -18,7 +18,7 @@ use poletop_protocol::report::{Query, Report};
 use poletop_protocol::timing::LEASE;
 
 use crate::assignments::after_revoking;
-use crate::host::{GATEWAY, HOSTS, Plan, id, leased, output, retiring_the_first_key_of, seal_of};
+use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output, retiring_the_first_key_of, seal_of};
 use crate::leases::{limited, long_limited_to};
 use crate::rig::{Answer, Rig, START, ms, set};
 
@@ -183,7 +183,7 @@ fn before_its_permit_a_gateway_raises_no_limit() {
 #[test]
 fn a_program_escapes_it_neither_by_dropping_the_output_nor_by_declaring_it_hold() {
     let mut rig = stopped();
-    rig.deploy(Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })]));
+    rig.deploy(Plan::new(2, [output("limit", SURE)]));
     (0..5).for_each(|_| rig.compute(5.0));
     assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
     rig.give(lift(1));
@@ -399,7 +399,7 @@ fn a_stop_reaches_an_output_that_was_dropped_before_it() {
 
 #[test]
 fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_declared_hold() {
-    for later in [Plan::new(2, []), Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })])] {
+    for later in [Plan::new(2, []), Plan::new(2, [output("limit", SURE)])] {
         let mut rig = long_limited_to(5.0);
         let old = rig.disk.clone();
         rig.give(at_most(0.0));
@@ -419,7 +419,7 @@ fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_decl
 fn a_hold_command_that_is_withheld_is_not_reported_as_the_one_before() {
     let mut rig = long_limited_to(5.0);
     rig.give(at_most(2.0));
-    rig.deploy(Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })]));
+    rig.deploy(Plan::new(2, [output("limit", SURE)]));
     (0..5).for_each(|_| rig.compute(1.0));
     (0..5).for_each(|_| rig.compute(5.0));
     assert_eq!(Vec::from_iter(rig.gateway.commands().map(|(_, command)| command)), [Command::Failsafe]);
@@ -603,7 +603,7 @@ fn with_no_leader_it_waits_only_two_seconds_unless_its_hosts_were_silent_too() {
 
 #[test]
 fn a_hold_command_that_ends_and_comes_again_during_that_wait_is_sent_after_it() {
-    let mut rig = Rig::new(Plan::new(1, [output("close", OutputKind::Hold { reads_optional: false })]));
+    let mut rig = Rig::new(Plan::new(1, [output("close", SURE)]));
     rig.answer_for_two_seconds(set(1.0));
     rig.hosts_reply(|_| Some(CatchingUp::Wait));
     [Command::Failsafe, Command::Hold, set(1.0)].into_iter().for_each(|it| rig.answer_for_two_seconds(it));

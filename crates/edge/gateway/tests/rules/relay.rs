@@ -11,7 +11,6 @@ pub fn circuit(inputs: &[Input], outputs: &[Output]) -> Circuit {
         unread: 0,
         lane: 0,
         is_timed,
-        is_held: false,
     };
     let down = (inputs.len()..).zip(outputs).map(|(cell, it)| field(cell, it.kind.width(), it.kind.is_timer()));
     Circuit {
@@ -31,6 +30,7 @@ pub fn rows(commands: &[Command]) -> Rows {
         let (status, values, is_next) = match command {
             Command::Hold => (0, &[][..], None),
             Command::Set(value) => (1, std::slice::from_ref(value), None),
+            Command::Numbered(value, number) => (1, &[*value, *number][..], None),
             Command::Next(values) => (1, &values[..], Some(1)),
             Command::Rate(values) => (1, &values[..], Some(0)),
             Command::Failsafe => (3, &[][..], None),

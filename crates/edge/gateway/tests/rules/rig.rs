@@ -14,7 +14,7 @@ use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
-use poletop_protocol::{Absence, Frame, Stamps, Waypoint};
+use poletop_protocol::{Frame, Stamps, Waypoint};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id, seal_of};
 use crate::relay;
@@ -45,9 +45,6 @@ pub struct Answer {
     /// By default each answer that lacks fewer lacks only some of the same.
     pub lacks: u32,
     pub lacks_the_living: bool,
-    /// It lacks the first so many optional readings, and the `absences`.
-    pub unread: u32,
-    pub absences: Vec<Absence>,
     /// Whether each command could depend on an optional reading of a missing gateway.
     pub is_partial: bool,
     /// Whether each could depend on a timer that shows its end though its atom has dipped since.
@@ -337,8 +334,6 @@ impl Rig {
                 unreached,
                 lacks,
                 lacks_the_living,
-                unread: count,
-                absences,
                 is_partial,
                 is_premature,
                 shares_rows,
@@ -355,16 +350,12 @@ impl Rig {
         let partial = commands.iter().map(|_| is_partial).collect();
         let premature = commands.iter().map(|_| is_premature).collect();
         let since = Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age);
-        let unread = (0..count).map(Absence::Optional).chain(absences).map(|absence| (0, absence)).collect();
         let frame = Frame {
             id: number,
             oldest: self.now,
             missing,
             lacks,
-            unread,
             partial,
-            ramping: Default::default(),
-            fallible: commands.iter().map(|_| true).collect(),
             premature,
             strays: Default::default(),
             watched: None,

@@ -2,10 +2,10 @@
 
 use poletop_gateway::Source;
 use poletop_plan::permit::Holding;
-use poletop_plan::{Command, OutputKind, Revision};
+use poletop_plan::{Command, Revision};
 use poletop_protocol::message::Message;
 
-use crate::host::{Plan, leased, output};
+use crate::host::{Plan, SURE, leased, output};
 use crate::leases::{limited, under};
 use crate::rig::{Answer, Rig, ms};
 
@@ -62,7 +62,7 @@ fn an_output_with_no_lease_does_not_return_to_a_plan_that_is_overdue() {
 #[test]
 fn an_old_plans_lease_on_a_failsafe_ends_when_the_output_moves_to_one_that_declares_it_hold() {
     let mut rig = limited();
-    rig.deploy(Plan::new(2, [output("limit", OutputKind::Hold { reads_optional: false })]));
+    rig.deploy(Plan::new(2, [output("limit", SURE)]));
     rig.answer(0, Answer { revision: Some(1), ..[Command::Failsafe].into() });
     assert_eq!(rig.last().source, Source::Failsafe);
     rig.answer(0, [Command::Hold]);

@@ -13,6 +13,8 @@ use poletop_protocol::timing::{LEASE, READING_LIFE, REMEMBERED, TICK};
 use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
 use crate::rig::{Answer, Rig, START, ms, set};
 
+const TIMER: StateKind = StateKind::Timer { atom: TimedAtom { digest: 1, thresholds: Vec::new() }, is_afresh: true };
+
 fn numbers<T: FromIterator<Number>>(values: &[f64]) -> T {
     values.iter().copied().map(Number::from_f64).collect()
 }
@@ -383,9 +385,7 @@ fn a_sample_is_missing_once_it_is_old_and_one_from_the_future_or_the_past_change
 
 #[test]
 fn a_timer_starts_again_once_nobody_has_watched_it_for_a_while() {
-    for (kind, silence_ms, expected) in
-        [(StateKind::Timer, 2_500, 4.0), (StateKind::Timer, 3_100, 2.0), (StateKind::Plain, 3_100, 4.0)]
-    {
+    for (kind, silence_ms, expected) in [(TIMER, 2_500, 4.0), (TIMER, 3_100, 2.0), (StateKind::Plain, 3_100, 4.0)] {
         let mut rig = Rig::new(declaring_as(kind, 1, "s", "y", 4.0));
         command(&mut rig, 0, rate(10.0));
         rig.wait(ms(300));
@@ -398,7 +398,7 @@ fn a_timer_starts_again_once_nobody_has_watched_it_for_a_while() {
 
 #[test]
 fn a_timer_starts_again_once_the_gateways_clock_is_found_to_have_stood_still() {
-    let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
+    let mut rig = Rig::new(declaring_as(TIMER, 1, "s", "y", 1_000.0));
     command(&mut rig, 0, rate(10.0));
     rig.wait(ms(300));
     rig.pause_with_its_clock(ms(4_000));
@@ -409,7 +409,7 @@ fn a_timer_starts_again_once_the_gateways_clock_is_found_to_have_stood_still() {
 
 /// A timer that was reset just now. It starts at 2.
 fn with_timer() -> Rig {
-    let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
+    let mut rig = Rig::new(declaring_as(TIMER, 1, "s", "y", 1_000.0));
     command(&mut rig, 0, rate(1.0));
     command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
     rig
@@ -461,7 +461,7 @@ fn a_timer_starts_again_from_a_dip_that_no_answer_told_of_in_its_time() {
 /// The timer has counted 2 s when it is told of revision 2, which it has missed.
 #[test]
 fn a_missed_change_restarts_only_its_own_timers_and_takes_an_end_back_only_if_certain() {
-    let atom = || StateKind::TimerOf(TimedAtom { digest: 1, thresholds: Vec::new() });
+    let atom = || TIMER;
     let (running, ended) = (1_000.0, 4.0);
     let cases = [
         (running, 0, false, 2.0),
@@ -486,9 +486,7 @@ fn a_missed_change_restarts_only_its_own_timers_and_takes_an_end_back_only_if_ce
 
 #[test]
 fn a_missed_change_is_heeded_once_though_the_first_copy_of_the_assignment_does_not_tell_of_it() {
-    let plan = |revision, end| {
-        declaring_as(StateKind::TimerOf(TimedAtom { digest: 1, thresholds: Vec::new() }), revision, "s", "y", end)
-    };
+    let plan = |revision, end| declaring_as(TIMER, revision, "s", "y", end);
     for (end, is_certain) in [(4.0, true), (1_000.0, false)] {
         let mut rig = Rig::new(plan(1, end));
         command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);

@@ -5,11 +5,10 @@ use poletop_gateway::Source::Rule;
 use poletop_plan::permit::Later;
 use poletop_plan::write::Delivery;
 use poletop_plan::{Command, NodeId};
-use poletop_protocol::Absence;
 use poletop_protocol::timing::LEASE;
 
-use crate::holds::{answer, asked_blindly, restart, with_tap, write_only};
-use crate::rig::{Answer, Rig, set};
+use crate::holds::{answer, asked_blindly, restart, with_optional_input, with_tap, write_only};
+use crate::rig::{Rig, set};
 
 /// The rules give this command for 2 s. Gives what is sent, and the value that the keepers then have an alarm for.
 fn give(rig: &mut Rig, command: Command) -> (Vec<f64>, Option<f64>) {
@@ -93,8 +92,8 @@ fn a_disk_that_is_empty_or_from_an_earlier_start_repeats_no_command_that_the_kee
             let disk = rig.disk.clone();
             restart(&mut rig, disk);
         }
-        // A timer that the command rests on has started again too.
-        answer(&mut rig, Answer { absences: vec![Absence::Timer(0)], ..[Command::Hold].into() });
+        // A timer that the command rests on is missing.
+        answer(&mut rig, [Command::Failsafe]);
         assert_eq!(give(&mut rig, set(4.0)), (vec![], Some(4.0)));
         assert_eq!(give(&mut rig, set(5.0)), (vec![5.0], None));
     }
@@ -211,4 +210,37 @@ fn an_order_that_comes_after_the_next_command_sends_nothing() {
     assert_eq!(rig.written(), [(4.0, Rule)]);
     assert_eq!(give(&mut rig, set(4.0)), (vec![], None));
     assert_eq!(rig.keepers.commands[0].delivery(), Some(Delivery::Acknowledged));
+}
+
+#[test]
+fn the_same_value_after_a_gap_that_a_fault_could_have_made_has_an_alarm_through_any_restart() {
+    for restarts in [false, true] {
+        let mut rig = write_only(Delivery::Acknowledged);
+        rig.deploy(with_optional_input(2));
+        assert_eq!(give(&mut rig, set(3.0)), (vec![3.0], None));
+        for delivery in [Delivery::Failed, Delivery::Acknowledged] {
+            assert_eq!(give(&mut rig, Command::Hold), (vec![], None));
+            if restarts {
+                let disk = rig.disk.clone();
+                restart(&mut rig, disk);
+            }
+            assert_eq!(give(&mut rig, set(3.0)), (vec![], Some(3.0)));
+            settle(&mut rig, delivery);
+            assert_eq!(give(&mut rig, set(3.0)), (Vec::from_iter((delivery == Delivery::Failed).then_some(3.0)), None));
+        }
+        give(&mut rig, Command::Hold);
+        assert_eq!(give(&mut rig, set(3.0)), (vec![], Some(3.0)));
+        assert_eq!(give(&mut rig, Command::Hold), (vec![], None));
+        assert_eq!(give(&mut rig, set(4.0)), (vec![4.0], None));
+    }
+}
+
+#[test]
+fn a_command_that_the_device_refused_is_sent_after_any_gap() {
+    let mut rig = write_only(Delivery::Failed);
+    rig.deploy(with_optional_input(2));
+    give(&mut rig, set(3.0));
+    give(&mut rig, Command::Hold);
+    rig.delivery = Some(Delivery::Acknowledged);
+    assert_eq!(give(&mut rig, set(3.0)), (vec![3.0], None));
 }

@@ -128,15 +128,13 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.descent_ms);
     writer.field(&frame.past);
     writer.field(&frame.partial);
-    writer.field(&frame.unread);
     writer.option(frame.watched.as_ref());
     writer.option(frame.restarted.as_ref());
-    writer.field(&frame.ramping);
     writer.field(&frame.premature);
     writer.field(&frame.unreached);
     writer.flag(frame.lacks_the_living);
     let mut added = Bytes::new();
-    append(&mut added, &(frame.left_for, frame.rewired_after, &frame.fallible));
+    append(&mut added, &(frame.left_for, frame.rewired_after));
     added.extend_from_slice(later.unwrap_or_default());
     writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
     writer.flag(frame.shares_rows);
@@ -163,16 +161,14 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         descent_ms: reader.field()?,
         past: reader.field()?,
         partial: reader.field()?,
-        unread: reader.field()?,
         watched: reader.option()?,
         restarted: reader.option()?,
-        ramping: reader.field()?,
         premature: reader.field()?,
         unreached: reader.field()?,
         lacks_the_living: reader.flag(),
         ..Frame::empty(id, Instant::LONG_AGO)
     };
-    (frame.left_for, frame.rewired_after, frame.fallible) = reader.first_of_later()?;
+    (frame.left_for, frame.rewired_after) = reader.first_of_later()?;
     frame.shares_rows = reader.flag();
     frame.strays = reader.field()?;
     frame.rows = Rows::read(reader.bytes)?;
@@ -293,11 +289,11 @@ mod tests {
     use smallvec::smallvec;
 
     use super::*;
+    use crate::Stir;
     use crate::edge::{Bands, Kind, Rhythm};
     use crate::message::encode;
     use crate::past::{Past, Since};
     use crate::timing::TICK;
-    use crate::{Absence, Stir};
 
     /// With a sum and a maximum, an hour after its gateway started.
     fn busy() -> Note {
@@ -324,10 +320,7 @@ mod tests {
             left_for: poletop_plan::Revision(14),
             rewired_after: poletop_plan::Revision(19),
             shares_rows: true,
-            unread: [(0, Absence::Timer(5))].into_iter().collect(),
             partial: only(1),
-            ramping: only(2),
-            fallible: only(4),
             premature: only(3),
             strays: crate::Strays::new(23, only(2)),
             watched: since(6_000),

@@ -39,5 +39,10 @@ class ThreeBuses(Network):
         found = [it for it in self.record.of(device, output) if it["at"] > since]
         return [(it["value"], it["source"], round(it["at"] - since, 2)) for it in found]
 
+    def actuations(self, device: str, since: float, output: str) -> list[tuple[float, float]]:
+        """The value of each write that the client is told is new, and how long after `since` it came."""
+        found = [it for it in self.record.of(device, output) if it["at"] > since and it["new"]]
+        return [(it["value"], round(it["at"] - since, 2)) for it in found]
+
     def values_since_the_move(self, device: str, output: str = "limit") -> list[float]:
         return [it["value"] for it in self.record.of(device, output) if it["at"] > self.moved_at]

@@ -31,7 +31,7 @@ def story(poletop):
     sleep(4)
     pu[0] = 1.2
     sleep(8)
-    again = {it: cluster.writes(it, since, "close") for it in cluster.inverters}
+    again = {it: cluster.actuations(it, since, "close") for it in cluster.inverters}
     return [f"{device} was written again: {writes}" for device, writes in again.items() if writes]
 
 

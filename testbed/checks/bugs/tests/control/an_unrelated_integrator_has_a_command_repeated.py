@@ -35,7 +35,7 @@ def story(poletop):
     sleep(8)
     heal()
     sleep(5)
-    return [f"written again: {it}" for it in cluster.record.of("inverter/i2", "close") if it["at"] > since]
+    return [f"written again: {it}" for it in cluster.actuations("inverter/i2", since, "close")]
 
 
 main(story)

@@ -258,7 +258,10 @@ impl Keeper {
         }
         let drops = &ledger.content.dropped_states;
         let states = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.states_of(it, drops));
+        let is_first =
+            !ledger.custody.is_a_writer(gateway) && !terms.devices.iter().any(|it| ledger.custody.is_unclaimed(it));
         Some(Permit {
+            is_first,
             gateway,
             nonce: request.nonce,
             number: ledger.permit_number(index),
