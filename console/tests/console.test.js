@@ -357,6 +357,21 @@ test("a draft is not overtaken by a change of the grid model alone", async () =>
   await discardTheDraft();
 });
 
+test("a draft that is edited just after its own deploy is not overtaken by that", async (t) => {
+  await draft("own.rules", `${example("curtail.rules")}// Once.\n`);
+  let release;
+  const released = new Promise((resolve) => (release = resolve));
+  await page.route("**/v1/programs", (route) => released.then(() => route.continue()));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await confirm("Deploy");
+  await seeInForce("own.rules");
+  await draft("own.rules", `${example("curtail.rules")}// Twice.\n`);
+  release();
+  await page.getByRole("button", { name: "Run as shadow" }).click({ trial: true });
+  assert.doesNotMatch(await panel("Draft").innerText(), /after this draft was begun/);
+  await discardTheDraft();
+});
+
 test("undo does not bring back a program that another deploy has replaced", async () => {
   const editor = page.getByRole("textbox", { name: "Program" });
   await deployElsewhere("later.rules", `// Later.\n${example("curtail.rules")}`);

@@ -16,10 +16,17 @@ const ROLE_NEEDED: Record<Change["do"], Role> = {
   rollback: "administer",
 };
 
-type Props = { change: Change; what: string; disabled?: boolean; primary?: boolean; children: string };
+type Props = {
+  change: Change;
+  what: string;
+  disabled?: boolean;
+  primary?: boolean;
+  onAsk?: () => void;
+  children: string;
+};
 
 /** Whatever can move a device is confirmed first. A shadow cannot. */
-export function ChangeButton({ change, what, disabled, primary, children }: Props) {
+export function ChangeButton({ change, what, disabled, primary, onAsk, children }: Props) {
   const { operator, save } = useCluster();
   // The change is kept as it was at the click, so that it cannot become another while the question is open.
   const [asked, setAsked] = useState<{ change: Change; what: string }>();
@@ -31,9 +38,11 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
         class={primary ? "primary" : ""}
         disabled={disabled || !may(operator, needed)}
         title={may(operator, needed) ? undefined : `This needs the role ${needed}`}
-        onClick={() =>
-          change.do === "shadow" || change.do === "drop" ? save(change, what) : setAsked({ change, what })
-        }
+        onClick={() => {
+          if (change.do === "shadow" || change.do === "drop") return save(change, what);
+          onAsk?.();
+          setAsked({ change, what });
+        }}
       >
         {children}
       </button>

@@ -27,10 +27,10 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
   const { operator, status } = useCluster();
   const [draft, setDraft] = useDraft(inForce, status.program?.revision ?? 0);
   const present = { basedOn: revision, baseText: inForce.text };
-  // A draft has no grid model, so it can undo no change that has left the program as it was.
-  const base = draft && draft.baseText !== inForce.text ? draft : present;
+  // A draft has no grid model, so it can undo no change that has left the program as it was, nor its own deploy.
+  const base = draft && ![draft.baseText, draft.sentText].includes(inForce.text) ? draft : present;
   const [program, basedOn] = [draft?.program ?? inForce, base.basedOn];
-  const edit = (program: ProgramText) => setDraft({ ...base, program });
+  const edit = (program: ProgramText) => setDraft({ ...draft, ...base, program });
   const mayDiscard = () => !draft || confirm(`Discard your draft of ${draft.program.name}?`);
   const begin = (program: ProgramText) => mayDiscard() && setDraft({ ...present, program });
   const overtaker = base === draft && status.program && status.program.revision > basedOn ? status.program : undefined;
@@ -63,6 +63,7 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
         change={{ do: "deploy", program, based_on: basedOn }}
         what={`deploy ${program.name}`}
         disabled={!isReady}
+        onAsk={() => setDraft({ ...base, program, sentText: program.text })}
         primary
       >
         Deploy

@@ -6,7 +6,13 @@ const KEY = "poletop draft and its base";
 const LEFT_OUTPUTS = "\n// Added by `--leave ";
 
 /** `basedOn` is the revision whose program was on the screen when it was begun, and `baseText` is that program. */
-export type Draft = { program: ProgramText; basedOn: number; baseText?: string };
+export type Draft = {
+  program: ProgramText;
+  basedOn: number;
+  baseText?: string;
+  /** What it was when "Deploy" was last pressed. It may be edited before the page learns that this is in force. */
+  sentText?: string;
+};
 
 /** Each tab keeps its own through a reload, and a new tab begins with the last that was edited. It is over once it is in force. */
 export function useDraft(inForce: ProgramText, deployedAs: number) {
