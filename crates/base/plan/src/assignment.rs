@@ -4,6 +4,7 @@
 //! can hand a gateway its own assignment with a short proof, and cannot change a word of it.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::hash_tree::{Hash, HashTree};
 use crate::kept::Drops;
 use crate::{
     Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
-    SealedSlice, Shape, Signatures, SiteId, Slice, Word, deflate, earlier,
+    SealedSlice, Shape, Signatures, SiteId, Slice, Timing, Word, deflate, earlier,
 };
 
 /// Of an assignment with no hosts and no devices, with its proof.
@@ -37,6 +38,7 @@ pub struct Assignment {
     pub hosts: Vec<Contact>,
     /// One for each part of the site that has devices behind this gateway.
     pub duties: Vec<Duty>,
+    pub dropped: Vec<Dropped>,
     /// Of the slice's. A gateway believes no revocation that a keeper has not sealed in this way.
     pub revocations: RevokedDigest,
     pub drops: Drops,
@@ -45,7 +47,22 @@ pub struct Assignment {
 impl Assignment {
     /// As it is sent. It must fit in one message, with every revocation, so the compiler refuses a plan that needs a longer one.
     pub const LONGEST: usize = 1_000_000;
+
+    /// Whether the gateway has nothing at all to do, and so is in no slice.
+    pub fn is_empty(&self) -> bool {
+        self.duties.is_empty() && self.dropped.is_empty()
+    }
 }
+
+/// A leased output that a deploy has dropped. It stays as its last fail-safe until its device leaves, or a program sets it again.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dropped {
+    pub output: Output,
+    /// That deploy.
+    pub since: Revision,
+}
+
+pub type DroppedByGateway = BTreeMap<Arc<str>, Vec<Dropped>>;
 
 /// A gateway's part of one scope: a leaf of the tree, with the rules that run there.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +70,7 @@ pub struct Duty {
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
+    pub timing: Timing,
     /// The leaf's number in the tree.
     pub position: u32,
     /// How many edges it is from the root.
@@ -85,6 +103,7 @@ impl Part {
         Duty {
             plan: self.plan,
             revision: self.revision,
+            timing: self.timing,
             position: leaf.position,
             depth: self.depth.saturating_add(1),
             inputs: leaf.inputs.clone(),
@@ -116,14 +135,15 @@ impl Slice {
         let heading =
             HEADING_BYTES + size(&self.drops) + self.label.hosts.iter().filter_map(contact).map(size).sum::<usize>();
         let duties = self.parts.iter().flat_map(|part| part.gateways.iter().map(|leaf| part.duty(leaf)));
-        duties.map(|duty| heading + size(&duty)).fold(0, usize::saturating_add).saturating_mul(COPIES)
+        let sizes = duties.map(|duty| size(&duty)).chain(self.dropped.values().map(size));
+        sizes.map(|size| heading + size).fold(0, usize::saturating_add).saturating_mul(COPIES)
     }
 
     /// One for each gateway of the site, in order of name.
     pub fn assignments(&self) -> Vec<Assignment> {
         let contact = |host: &NodeId| self.contacts.iter().find(|contact| contact.id() == *host).cloned();
         let hosts: Vec<Contact> = self.label.hosts.iter().filter_map(contact).collect();
-        let mut duties = std::collections::BTreeMap::<&Arc<str>, Vec<Duty>>::new();
+        let mut duties = BTreeMap::from_iter(self.dropped.keys().map(|gateway| (gateway, Vec::new())));
         for part in &self.parts {
             for leaf in &part.gateways {
                 duties.entry(&leaf.name).or_default().push(part.duty(leaf));
@@ -137,6 +157,7 @@ impl Slice {
             revision,
             hosts: hosts.clone(),
             duties,
+            dropped: self.dropped.get(name).cloned().unwrap_or_default(),
             revocations,
             drops: self.drops.clone(),
         };

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputKind {
     /// A setpoint that falls back to this value when its lease ends.
-    Leased { failsafe: Number },
+    Leased { failsafe: Number, take: Option<Take> },
     /// A setpoint declared `hold`. The device is left as it is.
     Hold(Repeats),
     /// A state, which the gateway keeps and reports as the input of the same name.
@@ -137,9 +137,18 @@ impl Command {
 }
 
 impl OutputKind {
+    /// One that declares nothing else.
+    pub fn leased(failsafe: Number) -> OutputKind {
+        OutputKind::Leased { failsafe, take: None }
+    }
+
+    pub fn take(&self) -> Option<Take> {
+        if let OutputKind::Leased { take, .. } = self { *take } else { None }
+    }
+
     /// The value that a leased output falls back to. The other kinds have none.
     pub fn failsafe(&self) -> Option<Number> {
-        if let OutputKind::Leased { failsafe } = self { Some(*failsafe) } else { None }
+        if let OutputKind::Leased { failsafe, .. } = self { Some(*failsafe) } else { None }
     }
 
     /// Whether it is the hidden state of a `for`.

@@ -28,11 +28,12 @@ mod rows;
 pub mod schedule;
 mod shape;
 mod slice;
+mod timing;
 pub mod vocabulary;
 pub mod write;
 
 pub use address::{Address, NotAnAddress};
-pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
+pub use assignment::{Assignment, Assignments, Dropped, DroppedByGateway, Duty, SealedAssignment};
 pub use circuit::*;
 pub use command::{Command, OutputKind, Repeats, StateColumn, StateKind, StateSpec, Take, TimedAtom};
 pub use formula::Formula;
@@ -46,3 +47,4 @@ pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use shape::{Circuits, Shape};
 pub use slice::{Label, SealedSlice, Slice};
+pub use timing::Timing;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, TimedAtom, Word};
+use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, TimedAtom, Timing, Word};
 
 /// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
 ///
@@ -28,6 +28,7 @@ pub struct Part {
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
+    pub timing: Timing,
     /// This node's number in the tree. With `plan` it names the channel to the parent.
     pub position: u32,
     /// How many edges it is from the root.

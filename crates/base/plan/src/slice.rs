@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::hash_tree::Hash;
 use crate::kept::Drops;
 use crate::{
-    AnyRevocation, Assignments, Contact, Memory, NodeId, OperatorRevocation, Part, Revision, SignedRevocation, SiteId,
-    Unread,
+    AnyRevocation, Assignments, Contact, DroppedByGateway, Memory, NodeId, OperatorRevocation, Part, Revision,
+    SignedRevocation, SiteId, Unread,
 };
 
 const COMPRESSION_LEVEL: u8 = 3;
@@ -34,6 +34,8 @@ pub struct Label {
 pub struct Slice {
     pub label: Label,
     pub parts: Vec<Arc<Part>>,
+    /// A gateway that has any is of this site, even if it is in no part.
+    pub dropped: DroppedByGateway,
     /// The hosts of each parent and child. Not in the parts, so that a new standby makes no new plan.
     pub neighbours: BTreeMap<SiteId, Vec<NodeId>>,
     /// Every site whose slice this site's home keeps, as a host or a depot.

@@ -9,7 +9,7 @@
 //! 4. `tree` gives each scope a tree of sites, and `leaves` hangs the gateways on it.
 //! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
 //! 6. `lower` writes those as parts, with their `lanes`, their timers' `atoms`, the `limits` on what gateways send, and their `fallback`.
-//! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders.
+//! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses and `ranks` orders. `dropped` adds what earlier programs have left.
 //!
 //! `planner` runs the passes on a few areas at a time, and only on what a change can reach. `explain` and `warnings` tell the
 //! user what came of them.
@@ -21,6 +21,7 @@ mod blindness;
 mod by_site;
 mod clusters;
 mod cost;
+mod dropped;
 pub mod explain;
 mod fallback;
 mod ground;
@@ -59,6 +60,8 @@ use rustc_hash::FxHashMap;
 
 pub use cost::constants;
 use cost::sizes::Sizes;
+use dropped::Leftovers;
+pub use dropped::{DroppedOutput, LeftDevice};
 use ground::Ground;
 use layout::{Layout, ScopeLayout};
 use lower::Lowering;
@@ -94,6 +97,8 @@ pub struct Options {
     pub keepers: Vec<String>,
     /// The names of the revoked controllers. They host nothing, so their sites live on their standbys.
     pub revoked: Vec<String>,
+    /// What earlier programs have left. One that the program sets again is ignored.
+    pub dropped: Vec<Arc<DroppedOutput>>,
 }
 
 #[derive(Debug, Default)]
@@ -111,6 +116,7 @@ pub struct Plan {
     /// These let the next plan reuse what it can.
     scopes: Scopes,
     custody: Custody,
+    leftovers: Leftovers,
     site_by_hash: FxHashMap<u64, Site>,
     witnesses: Witnesses,
     /// By each district's first area.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role};
+use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role, Take};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Repeats, Shape,
     StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, View,
@@ -210,7 +210,15 @@ impl<'a> Lowering<'a> {
             }
             (Role::Commands { state }, Some(spec)) => (state, OutputKind::State(spec.clone())),
             (Role::Hold, _) => (relation, OutputKind::Hold(self.repeats[relation].expect("it is declared `hold`"))),
-            _ => (relation, OutputKind::Leased { failsafe: self.failsafes[relation][self.ground.row(cell) as usize] }),
+            _ => {
+                let take = match self.ground.relation(cell).kind {
+                    Kind::Output { take: Some(Take::Min) } => Some(poletop_plan::Take::Min),
+                    Kind::Output { take: Some(Take::Max) } => Some(poletop_plan::Take::Max),
+                    _ => None,
+                };
+                let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
+                (relation, OutputKind::Leased { failsafe, take })
+            }
         };
         Output { device: self.device(cell), name: self.names[named].clone(), kind }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{Contact, Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
+use poletop_plan::{Contact, DroppedByGateway, Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -198,11 +198,13 @@ impl Custody {
         self.hub_at(site).map_or_else(|| self.site_list.site_id(site), |first| self.site_list.hub_id(first))
     }
 
-    /// A site's slice, with its hash. It depends on nothing but the custody and these scopes, which are all that have a node there.
+    /// A site's slice, with its hash. It depends on nothing but the custody, the outputs dropped there, and these scopes, which
+    /// are all that have a node there.
     pub fn slice<'a>(
         &self,
         site: Site,
         scopes: impl Iterator<Item = (&'a ScopePlan, &'a Tree)>,
+        dropped: DroppedByGateway,
         options: &Options,
     ) -> (u64, Slice) {
         let mut parts = Vec::new();
@@ -227,6 +229,7 @@ impl Custody {
         let mut slice = Slice {
             label: Label { site: self.id(site), revision: Revision(0), hosts: ids(hosts(site)), depots: ids(depots) },
             parts: Vec::new(),
+            dropped,
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (self.id(it), ids(hosts(it))))),
             keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
             keepers: named(&self.keeper_names),

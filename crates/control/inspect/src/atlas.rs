@@ -87,8 +87,8 @@ impl Site {
 
     fn work(&self) -> &Work {
         self.work.get_or_init(|| {
-            let parts = self.open().map(|slice| slice.parts).unwrap_or_default();
-            Work { has_parts: !parts.is_empty(), gateways: Gateway::of_site(&parts) }
+            let (parts, dropped) = self.open().map(|slice| (slice.parts, slice.dropped)).unwrap_or_default();
+            Work { has_parts: !parts.is_empty(), gateways: Gateway::of_site(&parts, dropped.into_keys()) }
         })
     }
 
@@ -120,11 +120,12 @@ impl Gateway {
         self.outputs.is_empty() && self.inputs.iter().all(|&(_, is_optional)| is_optional)
     }
 
-    fn of_site(parts: &[Arc<Part>]) -> Vec<Gateway> {
-        let mut gateways = BTreeMap::new();
+    /// `others` have dropped outputs, and may have nothing else.
+    fn of_site(parts: &[Arc<Part>], others: impl Iterator<Item = Arc<str>>) -> Vec<Gateway> {
+        let idle = |name: Arc<str>| Gateway { id: NodeId::of(&name), name, inputs: Vec::new(), outputs: Vec::new() };
+        let mut gateways = BTreeMap::from_iter(others.map(idle).map(|gateway| (gateway.id, gateway)));
         for (part, leaf) in parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
-            let (id, name) = (NodeId::of(&leaf.name), leaf.name.clone());
-            let gateway = gateways.entry(id).or_insert(Gateway { id, name, inputs: Vec::new(), outputs: Vec::new() });
+            let gateway = gateways.entry(NodeId::of(&leaf.name)).or_insert_with(|| idle(leaf.name.clone()));
             gateway.inputs.extend(leaf.inputs.iter().map(|input| (input.clone(), input.is_optional)));
             gateway.outputs.extend(leaf.outputs.iter().map(|it| Output {
                 port: (it.name.clone(), it.device.id.clone()),

@@ -29,9 +29,6 @@ pub struct Config {
 /// Tells who sealed a slice, and whether an administrator signed each revocation in it.
 pub type SealCheck = Box<dyn Signatures + Send>;
 
-/// The last of each gateway.
-pub type Claims = std::collections::BTreeMap<NodeId, poletop_protocol::message::Claim>;
-
 /// What the disk held at the start. Any of it may be old or gone.
 #[derive(Default)]
 pub struct Stored {
@@ -39,7 +36,6 @@ pub struct Stored {
     pub slices: Vec<SealedSlice>,
     /// As in [`Action::StoreShelf`].
     pub shelf: Vec<Parcel>,
-    pub claims: Claims,
 }
 
 #[derive(Debug)]
@@ -82,8 +78,6 @@ pub enum Action {
     /// Older slices that may have the last copy of a revocation, in place of the last such list. No later `Store` or `Forget`
     /// may take effect unless this has.
     StoreEvidence(Vec<SealedSlice>),
-    /// They replace the last. Nothing waits for that.
-    StoreClaims(Claims),
     /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
     PermitRequests {
         relay: NodeId,

@@ -10,16 +10,16 @@ use poletop_plan::{
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
-use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt};
+use poletop_protocol::message::{Age, CheckIn, Claim, Message, Narrowing, Receipt};
 use poletop_protocol::record::{self, RecordTalk};
 use poletop_protocol::timing::LATE;
 
+use crate::Instant;
 use crate::atoms::Atoms;
 use crate::deposits::Deposits;
 use crate::outside::Outside;
 use crate::parts::Parts;
 use crate::stock::Stock;
-use crate::{Action, Claims, Instant};
 
 /// The first host sends new assignments at once. In case that fails, each host in turn mentions them, this far apart.
 const REMINDER_GAP: Duration = Duration::from_millis(250);
@@ -88,10 +88,7 @@ pub struct Gateways {
     /// The revision that each gateway last checked in with. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
     /// See [`Receipt::claim`].
-    claims: Claims,
-    /// Those, with any from before this start, and whether the disk lacks some.
-    stored_claims: Claims,
-    has_new_claims: bool,
+    claims: BTreeMap<NodeId, Claim>,
     records: BTreeMap<NodeId, record::Kept>,
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
@@ -125,16 +122,6 @@ struct Joined {
 }
 
 impl Gateways {
-    pub fn new(stored_claims: Claims) -> Gateways {
-        Gateways { stored_claims, ..Gateways::default() }
-    }
-
-    pub fn store_claims(&mut self, out: &mut Outside) {
-        if out.round.is_some() && std::mem::take(&mut self.has_new_claims) {
-            out.actions.push_back(Action::StoreClaims(self.stored_claims.clone()));
-        }
-    }
-
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
     pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, stock: &Stock, out: &mut Outside) {
         let before = stock.current().find(|kept| kept.label.site == slice.label.site);
@@ -205,13 +192,6 @@ impl Gateways {
     pub fn hear_check_in(&mut self, sender: Sender, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
         let gateway = sender.id;
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
-        match (check_in.claim, self.stored_claims.get(&gateway)) {
-            (Some(claim), _) => self.has_new_claims |= self.stored_claims.insert(gateway, claim) != Some(claim),
-            (None, Some(&claim)) if !self.claims.contains_key(&gateway) => {
-                out.links.send(gateway, Message::StoredClaim(claim))
-            }
-            (None, _) => {}
-        }
         let slices = stock.shelf.spares().chain(stock.current());
         let current = slices.filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {

@@ -1,4 +1,4 @@
-//! The data folder: a file for each site's newest slice, one for the pending slices and the spares, one for gateways' claims, and one for older
+//! The data folder: a file for each site's newest slice, one for the pending slices and the spares, and one for older
 //! slices that are evidence of a revocation. They are written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use poletop_controller::{Claims, Parcel, Stored};
+use poletop_controller::{Parcel, Stored};
 use poletop_plan::{SealedSlice, SiteId};
 
 use crate::stored;
@@ -20,7 +20,6 @@ use crate::stored;
 const SLICE_FORMAT: &[u8] = b"poletop slice 7\n";
 const SHELF: &str = "slices/shelf";
 const EVIDENCE: &str = "slices/evidence";
-const CLAIMS: &str = "slices/claims";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -62,7 +61,6 @@ enum Change {
     Forget(SiteId),
     StoreShelf(u64, Vec<Parcel>),
     StoreEvidence(Vec<SealedSlice>),
-    StoreClaims(Claims),
 }
 
 /// The file that a change is to.
@@ -71,7 +69,6 @@ enum Target {
     Evidence,
     Shelf,
     Site(SiteId),
-    Claims,
 }
 
 impl Change {
@@ -81,7 +78,6 @@ impl Change {
             Change::Forget(site) => Target::Site(*site),
             Change::StoreShelf(..) => Target::Shelf,
             Change::StoreEvidence(_) => Target::Evidence,
-            Change::StoreClaims(_) => Target::Claims,
         }
     }
 
@@ -92,7 +88,6 @@ impl Change {
             Change::Forget(_) => Ok(()),
             Change::StoreShelf(_, parcels) => stored::commit(&data.join(SHELF), SLICE_FORMAT, parcels),
             Change::StoreEvidence(slices) => stored::commit(&data.join(EVIDENCE), SLICE_FORMAT, slices),
-            Change::StoreClaims(claims) => stored::replace(&data.join(CLAIMS), SLICE_FORMAT, claims),
         }
     }
 }
@@ -102,14 +97,13 @@ impl Disk {
     pub fn open(data: &Path, own: SiteId, wake: impl Fn() + Send + 'static) -> Result<(Disk, Stored)> {
         let lock = stored::lock(data, "controller")?;
         let (mut slices, shelf) = (load(data), stored::read(&data.join(SHELF), SLICE_FORMAT).unwrap_or_default());
-        let (evidence, claims) =
-            (data.join(EVIDENCE), stored::read(&data.join(CLAIMS), SLICE_FORMAT).unwrap_or_default());
+        let evidence = data.join(EVIDENCE);
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data, wake))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
         slices.extend(stored::read::<Vec<_>>(&evidence, SLICE_FORMAT).unwrap_or_default());
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, shelf, claims }))
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, shelf }))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
@@ -117,10 +111,6 @@ impl Disk {
         let is_first = self.filed.insert(site);
         let wait = if is_first || site == self.own { Duration::ZERO } else { rand::random_range(LEISURE) };
         self.queue(Change::Store(slice), wait);
-    }
-
-    pub fn store_claims(&self, claims: Claims) {
-        self.queue(Change::StoreClaims(claims), Duration::ZERO);
     }
 
     pub fn store_shelf(&self, edition: u64, parcels: Vec<Parcel>) {

@@ -133,9 +133,12 @@ impl Ledger {
         self.update(&name, |entry| (entry.is_resting, entry.is_only_if_vacant) = (true, true));
     }
 
-    /// From now on the newest write is sent only if the device shows no setpoint.
+    /// From now on the newest write is sent only if the device shows no setpoint, and not at all if it is the output's last.
     pub fn rest(&self, name: &OutputName) {
         self.update(name, |entry| entry.is_resting = true);
+        if self.outputs.borrow().get(name).is_some_and(|entry| entry.is_last) {
+            self.forget_output(name);
+        }
     }
 
     pub fn spare(&self, name: &OutputName, spared: Option<Spared>) {

@@ -83,7 +83,7 @@ impl Gateway {
     pub(crate) fn give_up_duties(&mut self, revision: Revision) {
         if let Some(old) = self.assignment.clone().filter(|old| old.revision < revision) {
             self.out.disk.change(|saved| saved.assignment = None);
-            self.take_up(Assignment { revision, duties: Vec::new(), ..old }, &[]);
+            self.take_up(Assignment { revision, duties: Vec::new(), dropped: Vec::new(), ..old }, &[]);
         }
     }
 
@@ -137,7 +137,11 @@ impl Gateway {
             out.links.note_change_of_plan();
         }
         self.hosts.follow(&assignment.hosts, out);
-        if !self.assignment.as_ref().is_some_and(|old| outputs_of(old).eq(outputs_of(&assignment))) {
+        if !self
+            .assignment
+            .as_ref()
+            .is_some_and(|old| outputs_of(old).eq(outputs_of(&assignment)) && old.dropped == assignment.dropped)
+        {
             self.hosts.outputs_since = assignment.revision;
         }
         self.devices.follow(&assignment, out);

@@ -51,8 +51,6 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         booklet: old.schedules.map(booklet),
         ended_timers: Default::default(),
         silent: old.silent.into_iter().collect(),
-        left: all(old.left, debt)?,
-        doubted: all(old.doubted, debt)?,
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
     })
 }

@@ -1,6 +1,5 @@
 //! Everything that nodes say to each other in datagrams. A datagram holds any number of messages.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
@@ -74,8 +73,6 @@ pub enum Message {
     NoSuchDuty(Channel),
     /// Between a gateway and a controller that keeps its record.
     Record(RecordTalk),
-    /// With the receipt to a gateway that has no permit: its last claim, by the sender's disk. That may be old, so it shows which leases have ended, and vouches for no device.
-    StoredClaim(Claim),
 
     /// Overrides, between any two nodes.
     Directives(DirectiveTalk),
@@ -178,25 +175,6 @@ pub struct Claim {
     pub devices: u64,
     /// Of its newest plan, or of its assignment if that has none.
     pub revision: Revision,
-    /// The outputs that would be owed a fail-safe if it died.
-    pub leases: OutputNames,
-}
-
-/// A Bloom filter, with two bits for each name.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OutputNames(u32);
-
-impl OutputNames {
-    pub fn may_have(self, name: &str) -> bool {
-        OutputNames::from_iter([name]).0 & !self.0 == 0
-    }
-}
-
-impl<'a> FromIterator<&'a str> for OutputNames {
-    fn from_iter<T: IntoIterator<Item = &'a str>>(names: T) -> OutputNames {
-        let hashes = BTreeSet::from_iter(names).into_iter().map(|name| NodeId::of(name).0);
-        OutputNames(hashes.fold(0, |bits, hash| bits | 1 << (hash % 32) | 1 << (hash / 32 % 32)))
-    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

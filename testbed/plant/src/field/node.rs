@@ -1,5 +1,6 @@
 //! One gateway's box: its clock and disk, which outlast a crash, and the gateway that runs on it, which does not.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace, Write};
 use poletop_language::Number;
 use poletop_plan::evidence::Evidence;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Output, Revision};
 use poletop_record::{Obedience, PlantRecord, Time, Traces};
@@ -77,6 +79,8 @@ struct Process {
     /// A save, with its edition and when it will be synced.
     saving: Option<(Arc<Saved>, u64, Time)>,
     followed: Followed,
+    /// What its driver has been told that overrides allow.
+    bounds: BTreeMap<(DeviceName, Arc<str>), Allowed>,
 }
 
 impl FieldGateway {
@@ -136,6 +140,7 @@ impl FieldGateway {
             backlog: None,
             saving: None,
             followed: Followed::default(),
+            bounds: BTreeMap::new(),
         }));
     }
 
@@ -292,6 +297,17 @@ impl FieldGateway {
         let assignment = self.process.as_ref().and_then(|process| process.gateway.assignment());
         let is_it = |it: &Output| it.device == *device && *it.name == *output;
         assignment.is_none_or(|assignment| assignment.duties.iter().any(|duty| duty.outputs.iter().any(is_it)))
+    }
+
+    pub fn note_bounds(&mut self, device: DeviceName, output: Arc<str>, allowed: Allowed) {
+        if let Some(process) = &mut self.process {
+            process.bounds.insert((device, output), allowed);
+        }
+    }
+
+    pub fn bounds(&self, device: &DeviceName, output: &Arc<str>) -> Allowed {
+        let bounds = self.process.as_ref().and_then(|process| process.bounds.get(&(device.clone(), output.clone())));
+        bounds.copied().unwrap_or_default()
     }
 
     /// Gives a time at which it must be woken, unless it will be by then anyway.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use poletop_controller::{Claims, Parcel};
+use poletop_controller::Parcel;
 use poletop_plan::{SealedSlice, SiteId};
 use poletop_record::Time;
 use poletop_scenario::Disk as Fate;
@@ -36,7 +36,6 @@ pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
     pub shelf: Vec<Parcel>,
     pub evidence: Vec<SealedSlice>,
-    pub claims: Claims,
     pub records: Vec<Vec<u8>>,
 }
 
@@ -78,12 +77,6 @@ impl Disk {
     pub fn write_evidence(&mut self, slices: Vec<SealedSlice>) {
         if !self.is_full {
             self.synced.evidence = slices;
-        }
-    }
-
-    pub fn write_claims(&mut self, claims: Claims) {
-        if !self.is_full {
-            self.synced.claims = claims;
         }
     }
 
@@ -163,7 +156,6 @@ impl Files {
 
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
         self.shelf.clear();
-        self.claims.clear();
         for slice in self.slices.values_mut() {
             if random.bool() {
                 *slice = damage(slice.clone(), |body| flip(body, random));

@@ -152,11 +152,7 @@ impl Board {
         };
         let slices = self.disk.synced.slices.values().cloned().collect();
         let slices = [slices, self.disk.synced.evidence.clone()].concat();
-        let mut controller = Controller::new(
-            now,
-            config,
-            Stored { slices, shelf: self.disk.synced.shelf.clone(), claims: self.disk.synced.claims.clone() },
-        );
+        let mut controller = Controller::new(now, config, Stored { slices, shelf: self.disk.synced.shelf.clone() });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(poletop_plant::wrong_bands::distortion(kind)));
         let is_charged = !around.options.keepers_work_for_free;
         let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));

@@ -197,7 +197,6 @@ impl Board {
             Action::StoreShelf { edition, parcels } => {
                 self.disk.write_shelf(now + Duration::from_micros(around.random.u64(SYNC_MICROS)), edition, parcels);
             }
-            Action::StoreClaims(claims) => self.disk.write_claims(claims),
             Action::StoreEvidence(slices) => self.disk.write_evidence(slices),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {

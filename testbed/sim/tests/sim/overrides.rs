@@ -2,7 +2,7 @@
 
 use poletop_language::Number;
 use poletop_record::{Answer, Record, Report};
-use poletop_scenario::{Disk, Fault, Override, Overriding, Request, Who};
+use poletop_scenario::{Disk, Fault, Override, Overriding, ProgramText, Request, Who};
 
 use crate::field::with_fault;
 use crate::moves::{edited, remodel};
@@ -58,6 +58,23 @@ fn an_override_covers_a_device_that_joins_its_row_and_one_that_leaves() {
 }
 
 #[test]
+fn a_stop_and_its_lift_reach_a_dropped_limit_whose_gateway_has_no_other_work_and_whose_device_has_moved() {
+    let text = "table feeder(id; controller) at controller. output tap(feeder; step: number) at feeder.
+        failsafe tap(F, 0) if feeder(F, _). tap(F, 1) if feeder(F, _).";
+    let program = ProgramText { name: "taps.rules".into(), text: text.into() };
+    let stage = Stage::generous(20.0).deploy(1.0, program.clone());
+    let moved = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f1b9,");
+    let stage = stage.ask(5.0, Request::Deploy { program, grid: Some(moved), leave: <_>::default() });
+    let outcome = stage.impose(10.0, Override::stop()).lift(14.0, "stop").play();
+    for inverter in ["f1i1", "f1i2"] {
+        let mut writes = outcome.writes("limit", inverter).skip_while(|write| outcome.seconds(write.at) < 10.0);
+        let stopped = writes.next().unwrap();
+        assert!(stopped.value == Number::ZERO && outcome.seconds(stopped.at) < 11.0, "{stopped:?}");
+        assert!(!ends_at_zero(&outcome, inverter));
+    }
+}
+
+#[test]
 fn an_override_ends_when_its_time_is_up() {
     let outcome = Stage::generous(8.0).impose(1.0, Override { for_s: Some(3), ..tag("feeder/f1") }).play();
     let mut writes = outcome.writes("limit", "f1i1").skip_while(|write| write.value != Number::ZERO);
@@ -79,8 +96,7 @@ fn an_old_disk_lifts_an_override_only_at_equipment_that_cannot_be_read_and_the_j
 }
 
 #[test]
-#[should_panic(expected = "in spite of the override tag")]
-fn known_issue_an_old_disk_undoes_no_override_at_a_device_that_has_moved_and_been_removed() {
+fn an_old_disk_undoes_no_override_at_a_device_that_has_moved_and_been_removed() {
     let stage = Stage::village("probe", 20.0);
     let moved = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f1b9,");
     let removed = edited(&moved, "inverter", "f1i1,f1b9,5\n", "");

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use poletop_language::{Number, Readings};
+use poletop_language::{Number, Program, Readings};
 use poletop_plan::Revision;
-use poletop_record::{RowTurn, Source, Write};
+use poletop_record::{Record, RowTurn, Source, Write};
 
 use crate::cuts::Cuts;
 use crate::history::History;
@@ -24,16 +24,27 @@ pub struct Failsafes<'a> {
     turns: &'a [RowTurn],
 }
 
+/// That is the revision itself, unless a deploy has dropped the output. It then has the last fail-safe that was declared for it.
+fn last_to_declare(record: &Record, (output, revision): (&str, Revision)) -> Revision {
+    let declares = |program: Program| program.relations.iter().any(|it| it.has_setpoints() && it.name == output);
+    let mut earlier = record.revisions.range(..=revision).rev().filter(|_| record.revisions.contains_key(&revision));
+    let last = earlier.find(|(_, it)| poletop_language::check(&it.program.name, &it.program.text).is_ok_and(declares));
+    last.map_or(revision, |(&last, _)| last)
+}
+
 impl<'a> Failsafes<'a> {
     pub fn new(Cuts { record, overrides, .. }: &'a Cuts) -> Self {
         let mut cases: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        let mut declaring = BTreeMap::new();
         for history in History::all(record) {
             let mut writes = history.writes.iter().peekable();
             while let Some(write) = writes.next() {
                 // A plant that is stopped may not have come round to the last lapses.
                 let replaced = writes.peek().map_or(record.run.end - super::MAX_AGE, |next| next.at);
                 if write.source != Source::Rule || replaced > write.expires {
-                    cases.entry(write.revision).or_default().push((history, write));
+                    let key = (history.output, write.revision);
+                    let declared_by = *declaring.entry(key).or_insert_with(|| last_to_declare(record, key));
+                    cases.entry(declared_by).or_default().push((history, write));
                 }
             }
         }
@@ -51,7 +62,7 @@ impl<'a> Failsafes<'a> {
             self.cases.get(&prepared.revision).into_iter().flatten()
         {
             let mut failsafes = Vec::from_iter(reference.failsafe(output, device));
-            if scheduled.contains(output) {
+            if scheduled.contains(output) && write.revision == prepared.revision {
                 let under = |rows: &Rows| {
                     let inputs = rows
                         .iter()

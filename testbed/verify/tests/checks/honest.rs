@@ -57,7 +57,7 @@ pub fn sampled(at: Time) -> Option<Reading> {
 
 impl Story {
     pub fn new() -> Story {
-        let glow = lamps("glow", OutputKind::Leased { failsafe: number(1).negated() });
+        let glow = lamps("glow", OutputKind::leased(number(1).negated()));
         let mut story = Story::begin(PROGRAM, vec![input("level", device("bus", "a"), 0)], vec![glow]);
         (1..=ROUNDS).for_each(|round| story.round(round));
         story

@@ -20,6 +20,7 @@ pub fn read(bytes: &[u8]) -> Option<Assignment> {
         revision: Revision(old.revision),
         hosts: all(old.hosts, |(name, address)| Some(Contact { name: name.into(), address: address.into() }))?,
         duties: all(old.duties, duty)?,
+        dropped: Vec::new(),
         revocations: RevokedDigest(old.revocations),
         drops: Default::default(),
     })
@@ -51,7 +52,7 @@ fn input(old: old::Input) -> Input {
 
 fn output(old: old::Output) -> Option<Output> {
     let kind = match old.kind {
-        old::OutputKind::Leased { failsafe } => OutputKind::Leased { failsafe: number(failsafe)? },
+        old::OutputKind::Leased { failsafe } => OutputKind::leased(number(failsafe)?),
         old::OutputKind::Hold { .. } => OutputKind::Hold(Repeats::IfNotShown),
         old::OutputKind::State { columns, kind } => {
             OutputKind::State(Arc::new(StateSpec { columns: all(columns, column)?, kind: state_kind(kind) }))

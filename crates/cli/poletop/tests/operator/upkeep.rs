@@ -143,7 +143,7 @@ fn forge_slices(cluster: &Cluster, name: &str, lures: bool) {
             part.gateways
                 .iter_mut()
                 .flat_map(|leaf| std::sync::Arc::make_mut(&mut leaf.outputs))
-                .for_each(|output| output.kind = OutputKind::Leased { failsafe: "9".parse().unwrap() });
+                .for_each(|output| output.kind = OutputKind::leased("9".parse().unwrap()));
         }
         let forged = postcard::to_stdvec(&slice.seal(|body| key.sign(Purpose::Seal, body))).unwrap();
         fs::write(file, [&stored[..16], blake3::hash(&forged).as_bytes(), &forged].concat()).unwrap();

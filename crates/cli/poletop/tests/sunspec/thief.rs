@@ -179,7 +179,7 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
 #[test]
 fn a_thiefs_own_fail_safe_is_never_in_force() {
     let mut rig = take_down_p2();
-    let kind = OutputKind::Leased { failsafe: "4.95".parse().unwrap() };
+    let kind = OutputKind::leased("4.95".parse().unwrap());
     let also = forged_assignments(&rig, |part| {
         part.gateways
             .iter_mut()

@@ -8,6 +8,7 @@ use poletop_language::{Diagnostics, Model};
 use rayon::prelude::*;
 
 use super::scopes::{PlannedScope, Scopes};
+use crate::dropped::Placing;
 use crate::site_list::{Site, SiteList};
 use crate::slices::{Outdated, since};
 use crate::warnings::Findings;
@@ -50,6 +51,9 @@ impl Plan {
             areas.extend(&scope.areas);
             hashes.push(scope.plan.hash);
         }
+        let outputs = options.dropped.iter().map(Arc::as_ref).filter(|it| !it.is_set_by(passes.program)).collect();
+        let placing = Placing { outputs, grid: passes.whole, site_list, scopes: &scopes };
+        sites.extend(self.leftovers.follow(&placing, [&gone, &come]));
         self.renew_slices(sites, passes, &mut hashes);
         self.lineage = options.lineage.clone();
         for hash in hashes {
@@ -77,7 +81,8 @@ impl Plan {
         self.slices.truncate(count);
         let make = |&site: &Site| {
             let scopes = self.scopes.at(self.custody.first_host(site)).into_iter();
-            (site, self.custody.slice(site, scopes.map(|(_, it)| (&it.plan, &it.layout.tree)), passes.options))
+            let scopes = scopes.map(|(_, it)| (&it.plan, &it.layout.tree));
+            (site, self.custody.slice(site, scopes, self.leftovers.at(site), passes.options))
         };
         let made: Vec<_> =
             Vec::from_iter(sites.range(..count as Site)).into_par_iter().with_min_len(32).map(make).collect();

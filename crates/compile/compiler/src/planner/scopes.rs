@@ -107,6 +107,10 @@ impl Scopes {
         self.by_hub.set(tree.sites.iter().zip(&tree.is_hub).filter(|it| *it.1).map(|it| *it.0), key, is_there);
     }
 
+    pub fn all(&self) -> impl Iterator<Item = &PlannedScope> {
+        self.all.values().map(|Kept(scope)| &**scope)
+    }
+
     pub fn count(&self) -> usize {
         self.all.len()
     }

@@ -97,6 +97,10 @@ impl Seats {
         home
     }
 
+    pub fn of_gateway(&self, name: &str) -> Option<Site> {
+        self.by_gateway.get(name).map(|seat| seat.site)
+    }
+
     /// Takes the gateways of some areas, which were read alone, in place of those that they had. `sites` gives their numbers here.
     pub fn replace(&mut self, before: &Seats, after: &Seats, sites: &[Site]) {
         for name in before.by_gateway.keys() {

@@ -44,7 +44,7 @@ fn read(evaluator: &mut Evaluator, input: usize, value: &str) {
 }
 
 fn commands(evaluator: &mut Evaluator) -> [Command; 2] {
-    [0, 1].map(|output| evaluator.command(output, &OutputKind::Leased { failsafe: Default::default() }))
+    [0, 1].map(|output| evaluator.command(output, &OutputKind::leased(Default::default())))
 }
 
 fn set(value: &str) -> Command {

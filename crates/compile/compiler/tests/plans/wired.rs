@@ -49,7 +49,7 @@ impl Wiring {
         }
         for (at, output) in outputs.iter_mut().enumerate() {
             if let Command::Set(failsafe) = failsafes.command(at, &output.kind) {
-                output.kind = OutputKind::Leased { failsafe };
+                output.kind = OutputKind::leased(failsafe);
             }
         }
         outputs

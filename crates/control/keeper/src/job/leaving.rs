@@ -31,10 +31,15 @@ pub(super) fn settle(before: &Content, deploy: Edit, revision: Revision, leave: 
     if !refusals.is_empty() {
         return Err(Diagnostics(refusals));
     }
-    if rules.is_empty() && unwritten.is_empty() {
+    // It may next be dropped as a `hold` output, which has no fail-safe to return to.
+    let restored = before.dropped.values().filter(|it| it.is_set_by(&new));
+    let mut dropped =
+        Vec::from_iter(restored.map(|it| Arc::new(DroppedOutput { devices: Vec::new(), ..(**it).clone() })));
+    dropped.extend(last_failsafes(before, &unwritten, revision)?);
+    if rules.is_empty() && dropped.is_empty() {
         return Ok(deploy);
     }
-    Ok(Edit::Leaving { deploy: Box::new(deploy), rules, dropped: last_failsafes(before, &unwritten, revision)? })
+    Ok(Edit::Leaving { deploy: Box::new(deploy), rules, dropped })
 }
 
 fn table_of<'a>(program: &'a Program, output: &Relation) -> &'a str {
@@ -75,7 +80,7 @@ fn unwritable<'a>(
     })
 }
 
-/// The values at which these outputs will stay, so that operators can still be shown them.
+/// The values at which these outputs will stay, for their gateways and for operators.
 fn last_failsafes(
     before: &Content,
     outputs: &[&Relation],

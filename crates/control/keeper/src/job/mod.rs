@@ -377,6 +377,7 @@ fn options(content: &Content) -> Options {
         revision: content.planned,
         lineage: (*content.lineage).clone(),
         keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
+        dropped: content.dropped.values().cloned().collect(),
         revoked: content.revoked_names().map(str::to_owned).collect(),
     }
 }

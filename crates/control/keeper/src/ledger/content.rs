@@ -93,6 +93,7 @@ pub enum Edit {
         deploy: Box<Edit>,
         /// Added to the end of the program.
         rules: String,
+        /// Each replaces any of its name. One with no devices is forgotten.
         dropped: Vec<Arc<DroppedOutput>>,
     },
     Shadow(Option<Arc<ProgramText>>),
@@ -218,6 +219,7 @@ impl Content {
                     deploy.checked = Arc::default();
                 }
                 self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
+                self.dropped.retain(|_, output| !output.devices.is_empty());
             }
             Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
             Edit::Release(_) | Edit::Settle { .. } => {}

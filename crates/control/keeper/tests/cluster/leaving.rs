@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_keeper::{Change, Transfer};
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::{Assignment, DeviceName, Dropped, Revision};
 
 use crate::bench::*;
 use crate::operator::*;
@@ -48,6 +48,45 @@ fn no_deploy_rollback_or_promotion_drops_an_output_unless_it_says_how_to_leave_i
     let promoted = cluster.save(leaving(promote(TAPS), "limit", "rated_kw"));
     let rated = failsafes(&cluster, promoted, "limit");
     assert!(rated.len() == inverters && rated.iter().sum::<f64>() > failsafes(&cluster, 1, "limit").iter().sum());
+}
+
+/// Each dropped output in the slices of a revision: its device, its gateway, and whether that has any duty.
+fn dropped(cluster: &Cluster, revision: u64) -> Vec<(String, String, bool)> {
+    let assignments = cluster.plans[&Revision(revision)].iter().flat_map(|slice| slice.open().unwrap().assignments());
+    let of_one = |it: Assignment| {
+        let describe =
+            |left: &Dropped| (left.output.device.id.to_string(), it.gateway.to_string(), !it.duties.is_empty());
+        Vec::from_iter(it.dropped.iter().map(describe))
+    };
+    assignments.flat_map(of_one).collect()
+}
+
+#[test]
+fn a_dropped_output_stays_with_its_devices_gateway_until_the_device_leaves_or_a_program_sets_it_again() {
+    const NOTHING: &str = "table bus(id; controller) at controller.";
+    let mut cluster = Cluster::of(3);
+    let inverters = failsafes(&cluster, 1, "limit").len();
+    let busy = cluster.save(leaving(deploy("taps.rules", TAPS), "limit", "unwritten"));
+    assert!(dropped(&cluster, busy).len() == inverters && dropped(&cluster, busy).iter().all(|it| it.2));
+    let idle = cluster.save(leaving(deploy("none.rules", NOTHING), "tap", "unwritten"));
+    assert!(dropped(&cluster, idle).len() == 2 * inverters && dropped(&cluster, idle).iter().all(|it| !it.2));
+
+    let held = "table bus(id; controller) at controller. table inverter(id; bus) at bus.
+        output limit(inverter; kw: number) at inverter hold. limit(I, 1) if inverter(I, _).";
+    let restored = cluster.save(deploy("held.rules", held));
+    let dropped_freely = cluster.save(deploy("none.rules", NOTHING));
+    assert_eq!([restored, dropped_freely].map(|it| dropped(&cluster, it).len()), [inverters; 2]);
+
+    let edit = |text: &str| text.replace("f1i1,f1b5,", "f1i1,f1b9,").replace("f1i2,f1b3,", "new,f1b3,");
+    let Change::Deploy { grid, .. } = grid_with("inverter", edit) else { unreachable!() };
+    let mut moving = deploy("none.rules", NOTHING);
+    if let Change::Deploy { grid: own, .. } = &mut moving {
+        *own = grid;
+    }
+    let moved = cluster.save(moving);
+    let after = dropped(&cluster, moved);
+    assert!(after.contains(&("f1i1".into(), "bus/f1b9".into(), false)), "{after:?}");
+    assert!(after.len() == inverters - 1 && after.iter().all(|it| it.0 != "f1i2" && it.0 != "new"));
 }
 
 #[test]

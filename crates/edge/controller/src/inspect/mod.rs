@@ -216,7 +216,7 @@ impl Controller {
             });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {
                 let leaves = slice.parts.iter().flat_map(|part| &part.gateways);
-                gateways.extend(leaves.map(|leaf| NodeId::of(&leaf.name)));
+                gateways.extend(leaves.map(|leaf| &leaf.name).chain(slice.dropped.keys()).map(|it| NodeId::of(it)));
             }
         }
         (sites, gateways)
@@ -240,7 +240,8 @@ impl Controller {
     fn longest_report(&self, gateway: NodeId) -> usize {
         let leaves = self.slices.values().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
         let ports = leaves.filter(|it| NodeId::of(&it.name) == gateway).map(|it| it.inputs.len() + it.outputs.len());
-        REPORT_BYTES + REPORT_BYTES_PER_PORT * ports.sum::<usize>()
+        let dropped = self.slices.values().flat_map(|slice| &slice.dropped).filter(|it| NodeId::of(it.0) == gateway);
+        REPORT_BYTES + REPORT_BYTES_PER_PORT * ports.chain(dropped.map(|(_, outputs)| outputs.len())).sum::<usize>()
     }
 
     pub(crate) fn advance_inquiries(&mut self) {

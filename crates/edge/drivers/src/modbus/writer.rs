@@ -293,7 +293,7 @@ impl Writer {
             let may_stay = equipment.last_sent(&name.1).is_none() && equipment.has_no_lease(&name.1) && is_allowed;
             if spared.unleased && may_stay && !self.seat.ledger.roster.hides_its_timer(&name.0) {
                 self.seat.ledger.set_status(name, Status::Written);
-                self.seat.ledger.forget_output(name);
+                self.seat.ledger.rest(name);
                 return None;
             }
             if spared.lower && equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value) {

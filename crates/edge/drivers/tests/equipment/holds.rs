@@ -374,6 +374,19 @@ fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
 }
 
 #[test]
+fn a_device_that_was_spared_gets_that_failsafe_once_it_shows_no_setpoint_as_at_full_power_under_model_123() {
+    let device = Device::over_tcp();
+    device.state().registers.extend([(PERCENT, 60), (SWITCH, 1), (TIMER, 0)]);
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
+    gateway.flush();
+    gateway.await_more("a", 3);
+    assert_eq!(device.get(PERCENT), 60);
+    device.state().registers.extend([(PERCENT, 100), (SWITCH, 0)]);
+    device.await_value(PERCENT, 30);
+}
+
+#[test]
 fn a_switch_is_not_called_written_after_its_command_has_ended_unless_it_has_been_read_to_follow() {
     let faults: [fn(&mut State); 2] = [|state| state.ignores_writes = true, |state| _ = state.broken.insert(CLOSE)];
     for fault in faults {

@@ -45,7 +45,7 @@ enum Step {
 }
 
 fn leased(failsafe: i64) -> Option<OutputKind> {
-    Some(OutputKind::Leased { failsafe: Number::from_integer(failsafe).unwrap() })
+    Some(OutputKind::leased(Number::from_integer(failsafe).unwrap()))
 }
 
 impl State {
@@ -57,7 +57,7 @@ impl State {
         self.plans.push(kind.clone());
         let (device, revision) = (DeviceName { table: "t".into(), id: "d".into() }, Revision(self.plans.len() as u64));
         let output = kind.map(|kind| Output { device, name: "o".into(), kind });
-        self.outputs.follow(output.iter().map(|output| (revision, output)), self.now());
+        self.outputs.follow(output.iter().map(|output| (revision, output)), (revision, &[]), self.now());
         self.outputs.permit_all(1);
     }
 

@@ -88,7 +88,7 @@ enum DiskFate {
 
 fn output() -> Output {
     let device = DeviceName { table: "t".into(), id: "d".into() };
-    Output { device, name: "o".into(), kind: OutputKind::Leased { failsafe: Number::ZERO } }
+    Output { device, name: "o".into(), kind: OutputKind::leased(Number::ZERO) }
 }
 
 impl Board {
@@ -122,6 +122,7 @@ impl Story {
         let revision = Revision(revision as u64);
         let duties = vec![Duty { revision, outputs: outputs.into(), ..Duty::default() }];
         Some(Assignment {
+            dropped: Vec::new(),
             gateway: "".into(),
             site: NodeId(0).home_site(),
             revision,
@@ -198,7 +199,11 @@ impl Story {
             }
             Step::TakeAssignment(_, revision) => {
                 let new = self.assignment(at, revision)?;
-                gateway.outputs.follow(new.duties[0].outputs.iter().map(|it| (new.revision, it)), NOW);
+                gateway.outputs.follow(
+                    new.duties[0].outputs.iter().map(|it| (new.revision, it)),
+                    (new.revision, &[]),
+                    NOW,
+                );
                 gateway.permits.note_assignment(None, &new, NOW);
                 gateway.assigned = revision;
             }

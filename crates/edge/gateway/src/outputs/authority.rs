@@ -54,20 +54,14 @@ impl Outputs {
                 Right::Failsafe | Right::Write if must_wait => Right::IfVacant,
                 right => right,
             };
-            // Only a permit of this start tells a device whose outputs were all dropped from one that has moved.
-            let is_known = permits.has_one() || served.contains(&port.device);
-            port.debts.must_pay = is_known && matches!(port.right, Right::Failsafe | Right::Write);
-            if let Some((revision, failsafe)) = port.writer.owed.filter(|_| is_known && port.right == Right::None) {
-                if permits.holds(&port.device) {
-                    port.fail_safe_unnumbered(revision, failsafe, out);
-                }
-                port.writer.owed = None;
+            // Only a permit of this start tells a device that has left the grid model from one that has moved.
+            if permits.has_one() || served.contains(&port.device) {
+                port.pay(permits.holds(&port.device), out);
             }
             let leased = port.last().filter(|last| last.lease.is_some()).map(|last| last.revision);
-            port.debts.left.take_if(|_| permits.has_one() && !permits.names(&port.device));
             if port.right == Right::None && port.let_go(out) {
                 let leased = leased.filter(|_| permits.may_wait_for(&port.device));
-                port.debts.undelivered = leased.map(|revision| (revision, port.declared_failsafe()));
+                port.undelivered = leased.map(|revision| (revision, port.declared_failsafe()));
                 leaving.insert(port.device.clone());
             }
         }
@@ -80,10 +74,9 @@ impl Outputs {
     }
 
     pub fn note_let_go(&mut self, device: &DeviceName) {
-        while let Some(port) =
-            self.ports.find_mut(device, |port| port.device == *device && port.debts.undelivered.is_some())
+        while let Some(port) = self.ports.find_mut(device, |port| port.device == *device && port.undelivered.is_some())
         {
-            port.debts.undelivered = None;
+            port.undelivered = None;
         }
     }
 

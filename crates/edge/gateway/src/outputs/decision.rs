@@ -235,7 +235,7 @@ impl Port {
         let value = if let Command::Set(value) = *command { Some(value) } else { None };
         let claim =
             Claim { value, failsafe, expires: grant.expires, revision: grant.revision, host: grant.host.clone() };
-        let change = claim::merge(std::slice::from_ref(&claim), (None, self.bounding.allowed), self.last(), now);
+        let change = claim::merge(std::slice::from_ref(&claim), (kind.take(), self.bounding.allowed), self.last(), now);
         Decision::Claim(claim, change)
     }
 }

@@ -2,8 +2,8 @@
 //! the fail-safe. While no answer speaks for it, the gateway itself claims that fail-safe.
 
 use poletop_number::Number;
-use poletop_plan::Revision;
 use poletop_plan::overrides::LIMIT;
+use poletop_plan::{Revision, Take};
 use poletop_protocol::timing::LEASE;
 
 use super::claim::{self, Change, Claim, Setting};
@@ -28,12 +28,16 @@ impl Port {
 
     /// What the claims that it has would change.
     fn merge(&self, last: Option<&Write>, now: Instant) -> Change {
-        claim::merge(self.claim.as_slice(), (None, self.bounding.allowed), last, now)
+        claim::merge(self.claim.as_slice(), (self.take(), self.bounding.allowed), last, now)
+    }
+
+    fn take(&self) -> Option<Take> {
+        self.assigned.as_ref().and_then(|(_, kind)| kind.take())
     }
 
     /// The claim whose value is in force, as far as overrides allow.
     pub fn winner(&self, now: Instant) -> Option<&Claim> {
-        self.last()?.lease.and(claim::winner(self.claim.as_slice(), None, now))
+        self.last()?.lease.and(claim::winner(self.claim.as_slice(), self.take(), now))
     }
 
     /// The fail-safe that its lease would have with no override.
@@ -54,8 +58,7 @@ impl Port {
         let allowed = self.bounding.allowed;
         let Some(last @ Write { lease: Some(lease), .. }) = self.last() else { return };
         let (lease, newest) = (*lease, self.assigned_failsafe());
-        // A dropped output is taken up again only to bring it within the bounds.
-        if self.writer.is_left_alone && (self.is_hold() || allowed.includes(last.value)) {
+        if self.writer.is_left_alone {
             return;
         }
         if last.is_unnumbered() {
@@ -82,7 +85,7 @@ impl Port {
     /// Gives it its fail-safe, if nobody has spoken for it, in the way that the gateway has a right to.
     pub(super) fn fail_safe_if_due(&mut self, out: &mut Outside) {
         let moved_to = self.moved_to.take();
-        let Some((revision, failsafe)) = self.assigned_failsafe() else { return self.leave_alone(out) };
+        let Some((revision, failsafe)) = self.failsafe_due() else { return self.leave_alone(out) };
         let bounded = self.bounding.allowed.bound(failsafe);
         match self.right {
             _ if self.awaits_its_rows(out) => {}
@@ -110,6 +113,9 @@ impl Port {
     /// From when the gateway itself must write this fail-safe, because no lease of its last write will.
     fn unspoken_from(&self, failsafe: Number) -> Instant {
         match self.last() {
+            // No answer will come.
+            _ if self.dropping.is_some() && self.lacks_as_dropped(failsafe) => Instant::LONG_AGO,
+            _ if self.dropping.is_some() => Instant::NEVER,
             None => self.basis.expires,
             // It was written while the output was declared `hold`.
             Some(Write { lease: None, .. }) => self.basis.expires,
@@ -123,7 +129,8 @@ impl Port {
         }
     }
 
-    /// The last start may have left a setpoint in force, and this one can number no write yet.
+    /// The last start may have left a setpoint in force, and this one can number no write yet. Its disk may be old, and a value that
+    /// has settled may be a later gateway's, plan's or override's. So the write only ends a lease, or brings the device within its bounds.
     pub(super) fn fail_safe_unnumbered(&mut self, revision: Revision, declared: Number, out: &mut Outside) {
         let failsafe = self.bounding.allowed.bound(declared);
         let is_out_of_date =
@@ -134,22 +141,14 @@ impl Port {
         self.claim_the_failsafe(revision, declared, out.now, out);
         sent::overwrite(&self.device, &self.name, out);
         let write = self.writer.unnumbered(revision, failsafe, out);
-        let may_undo_an_override = out.permit_number.is_none() && *self.name == *LIMIT;
+        let may_raise = out.permit_number.is_some() || *self.name != *LIMIT;
+        // A settled value may be beyond what a schedule or a state now allows.
+        let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
         out.actions.push_back(match write.clone() {
-            write if self.is_its_failsafe_a_guess() => Action::EndLease { write, may_raise: !may_undo_an_override },
-            write if may_undo_an_override => Action::WriteUnlessHigher(write),
+            write if !is_narrowed => Action::EndLease { write, may_raise },
+            write if !may_raise => Action::WriteUnlessHigher(write),
             write => Action::Write(write),
         });
         self.writer.note_sent(write);
-    }
-
-    /// The output has been dropped or declared `hold`, so its fail-safe is kept in force only while it is overridden.
-    fn leave_alone(&mut self, out: &mut Outside) {
-        let is_kept = self.bounding.is_overridden() && !self.may_have_had_another_failsafe();
-        let is_over = self.last().is_some_and(|last| last.source == Source::Lapse) && !is_kept;
-        if self.writer.if_vacant.take().is_some() || is_over && !std::mem::replace(&mut self.writer.is_left_alone, true)
-        {
-            out.actions.push_back(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() });
-        }
     }
 }

@@ -9,10 +9,10 @@
 mod authority;
 mod bounding;
 mod claim;
-mod debts;
 mod decision;
 mod held;
 mod leased;
+mod leftovers;
 mod returning;
 mod scheduled;
 mod taking;
@@ -23,12 +23,12 @@ use std::sync::Arc;
 pub use authority::Right;
 use bounding::Bounding;
 use claim::Claim;
-use debts::Debts;
 pub use decision::{Grant, Offer, Wait};
 use held::Held;
+use leftovers::Dropping;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
-use poletop_plan::{Command, DeviceName, NodeId, Output, OutputKind, Revision};
+use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, Revision};
 use poletop_protocol::history::Control;
 use poletop_protocol::report::{HeldBack, Obeyed};
 use poletop_protocol::timing::LEASE;
@@ -62,10 +62,13 @@ pub struct Outputs {
 pub struct Port {
     pub device: DeviceName,
     pub name: Arc<str>,
-    /// The revision of the newest assignment's duty for it, and what that declares. `None` if that has dropped it.
+    /// The revision of the newest assignment's duty for it, and what that declares. `None` if that lacks it.
     assigned: Option<(Revision, OutputKind)>,
+    /// If it has no duty there, and so has the assignment's own revision.
+    dropping: Option<Dropping>,
     pub right: Right,
-    debts: Debts,
+    /// The revision and the fail-safe of a lease that this start has ended, while the driver waits for its device, which has left the grid.
+    undelivered: Option<(Revision, Number)>,
     /// Whether it has taken an answer since the device last came to this gateway.
     has_had_an_answer: bool,
     returning: Returning,
@@ -167,7 +170,8 @@ impl Outputs {
                 name,
                 assigned: None,
                 right: Right::NotYet,
-                debts: Debts::default(),
+                dropping: None,
+                undelivered: None,
                 has_had_an_answer: false,
                 returning: Returning::new(basis.expires),
                 shares_rows: false,
@@ -189,31 +193,33 @@ impl Outputs {
         })
     }
 
-    /// An output that is not among these is served no more, and goes to its last fail-safe within a second.
-    ///
-    /// One that is not in service gets no answer under an older plan than this. It may have moved past that in another
-    /// start, at another gateway, or before it was dropped.
-    pub fn follow<'a>(&mut self, outputs: impl Iterator<Item = (Revision, &'a Output)>, now: Instant) {
+    /// Takes up the outputs that an assignment serves, each with the revision of its duty, and those that it has as `dropped`. Any
+    /// that it does not serve goes to its last fail-safe within a second.
+    pub fn follow<'a>(
+        &mut self,
+        served: impl Iterator<Item = (Revision, &'a Output)>,
+        (revision, dropped): (Revision, &[Dropped]),
+        now: Instant,
+    ) {
         self.saves.note_assignment();
-        let was_assigned: Vec<bool> = self.ports.iter_mut().map(|port| port.assigned.take().is_some()).collect();
-        for (revision, output) in outputs {
+        let before = Vec::from_iter(self.ports.iter_mut().map(|port| (port.assigned.take(), port.dropping.take())));
+        let before = |place: usize| before.get(place).cloned().unwrap_or_default();
+        for (revision, output) in served {
             let place = self.find_or_add(output, now);
-            let port = &mut self.ports[place];
-            // Only once in a lapse, or a stream of changes could keep it out.
-            let is_returning = port.has_long_lapsed(now) && port.floor <= port.basis.revision;
-            if was_assigned.get(place) != Some(&true) || !port.right.covers(&output.kind) || is_returning {
-                port.floor = port.floor.max(revision);
-            }
-            port.assigned = Some((revision, output.kind.clone()));
-            port.debts.left = None;
-            // The disk may be old, and the last start may have got as far as this plan.
-            port.writer.owed = port.writer.owed.map(|owed| port.assigned_failsafe().unwrap_or(owed));
+            let (assigned, dropping) = before(place);
+            self.ports[place].serve(revision, &output.kind, assigned.filter(|_| dropping.is_none()), now);
         }
-        let newest = self.ports.iter().filter_map(|port| port.newest_plan()).max().unwrap_or_default();
-        self.ports.iter_mut().filter(|port| port.is_leased()).for_each(|port| port.debts.known_as_of = newest);
-        for dropped in self.ports.iter_mut().filter(|port| port.assigned.is_none()) {
-            dropped.held.lose_track(now);
-            dropped.writer.end_lease_by(now + LEASE / 2);
+        for &Dropped { ref output, since } in dropped {
+            let place = self.find_or_add(output, now);
+            let same = before(place).1.filter(|dropping| dropping.since == since);
+            let port = &mut self.ports[place];
+            port.dropping = same.or(Some(Dropping { since, was_made_safe: false }));
+            (port.assigned, port.floor) = (Some((revision, output.kind.clone())), port.floor.max(revision));
+            port.writer.owed = port.writer.owed.and(port.assigned_failsafe());
+        }
+        for port in self.ports.iter_mut().filter(|port| !port.is_served()) {
+            port.held.lose_track(now);
+            port.writer.end_lease_by(now + LEASE / 2);
         }
     }
 
@@ -241,11 +247,9 @@ impl Outputs {
             if port.last().is_some_and(|last| last.source == Source::Rule) {
                 port.writer.end_lease(out);
             }
-            if let (Right::Failsafe | Right::Write, Some((revision, failsafe))) = (port.right, port.assigned_failsafe())
-            {
+            if let (Right::Failsafe | Right::Write, Some((revision, failsafe))) = (port.right, port.failsafe_due()) {
                 port.fail_safe_unnumbered(revision, failsafe, out);
             }
-            port.pay(out);
         }
         self.save_owed_failsafes(out);
     }
@@ -255,9 +259,8 @@ impl Outputs {
         for port in &mut self.ports {
             port.follow_schedules(out);
             port.writer.lapse_if_due(out);
-            port.pay(out);
             // It has been dropped, or the host that gave its command has been revoked.
-            if port.assigned.is_none() || port.writer.backers.iter().all(|&(_, until)| until <= out.now) {
+            if !port.is_served() || port.writer.backers.iter().all(|&(_, until)| until <= out.now) {
                 held::withdraw(&mut port.writer, out);
             }
             port.fail_safe_if_due(out);
@@ -290,6 +293,21 @@ impl Port {
         self.writer.last.as_ref()
     }
 
+    /// One that is not in service gets no answer under an older plan than this. It may have moved past that in another
+    /// start, at another gateway, or before it was dropped.
+    fn serve(&mut self, revision: Revision, kind: &OutputKind, before: Option<(Revision, OutputKind)>, now: Instant) {
+        // Only once in a lapse, or a stream of changes could keep it out.
+        let is_returning = self.has_long_lapsed(now) && self.floor <= self.basis.revision;
+        if before.is_none() || !self.right.covers(kind) || is_returning {
+            self.floor = self.floor.max(revision);
+        }
+        self.assigned = Some((revision, kind.clone()));
+        // The disk may be old. So the last start may have got as far as this plan, and have given a `hold` output a command.
+        if self.is_leased() || !matches!(before, Some((_, OutputKind::Hold(_)))) {
+            self.writer.owed = self.writer.owed.and(self.assigned_failsafe());
+        }
+    }
+
     fn move_on(&mut self, revision: Revision, failsafe: Option<Number>, now: Instant) {
         if self.is_behind(revision) {
             self.moved_to = self.scheduled.failsafe(revision, failsafe).map(|failsafe| (revision, failsafe));
@@ -301,27 +319,33 @@ impl Port {
 
     /// Whether it would take an answer under this revision.
     pub fn takes(&self, revision: Revision) -> bool {
-        self.assigned.is_some() && revision >= self.floor
+        self.is_served() && revision >= self.floor
     }
 
     /// Whether it would still take an answer under a lower one.
     pub fn is_behind(&self, revision: Revision) -> bool {
-        self.assigned.is_some() && self.floor < revision
+        self.is_served() && self.floor < revision
     }
 
     /// Whether an earlier start may have left it a setpoint, over which this one has yet to write.
     pub fn awaits_a_write(&self) -> bool {
-        self.writer.owed.is_some() || self.is_leased() && self.right != Right::None && self.writer.last.is_none()
+        self.writer.owed.is_some()
+            || self.failsafe_due().is_some() && self.right != Right::None && self.last().is_none()
     }
 
-    /// Whether the newest assignment gives it a fail-safe.
+    /// Whether a duty of the newest assignment has it.
+    fn is_served(&self) -> bool {
+        self.assigned.is_some() && self.dropping.is_none()
+    }
+
+    /// Whether that assignment gives it a fail-safe, if only as a dropped output's last.
     pub fn is_leased(&self) -> bool {
         matches!(self.assigned, Some((_, OutputKind::Leased { .. })))
     }
 
     /// Whether that declares it `hold`.
     pub fn is_hold(&self) -> bool {
-        matches!(self.assigned, Some((_, OutputKind::Hold { .. })))
+        matches!(self.assigned, Some((_, OutputKind::Hold(_))))
     }
 
     /// The revision of that assignment's duty for it.
@@ -334,10 +358,15 @@ impl Port {
         Some((*revision, self.scheduled.failsafe(*revision, kind.failsafe())?))
     }
 
+    /// The same, unless it has been dropped and has had that.
+    fn failsafe_due(&self) -> Option<(Revision, Number)> {
+        self.assigned_failsafe().filter(|_| !self.has_its_last_failsafe())
+    }
+
     /// The value in force, and what is deciding it. `None` for a state, and for an output that has never been written or
     /// has been dropped.
     pub fn control(&self, now: Instant) -> Option<(Number, Control)> {
-        let last = self.last().filter(|_| self.assigned.is_some())?;
+        let last = self.last().filter(|_| self.is_served())?;
         let control = match (last.lease, last.source) {
             (Some(_), Source::Rule) if self.bounding.allowed.is_bounded_at(last.value) => Control::Override,
             (Some(_), Source::Rule) => Control::Rule,

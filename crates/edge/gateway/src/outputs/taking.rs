@@ -72,11 +72,11 @@ impl Port {
         let version = match decision {
             Decision::Wait(wait) => return self.wait(wait, offer, is_a_change),
             Decision::Command if matches!(offer.kind, OutputKind::State(_)) => {
-                self.take(offer, standing, out);
+                self.note_taken(offer, standing, out);
                 return Taken::ForAState;
             }
             Decision::Command => {
-                self.take(offer, standing, out);
+                self.note_taken(offer, standing, out);
                 let version = self.held.obey(offer.kind, self.within_bounds(offer), grant, &mut self.writer, out);
                 if self.within_bounds(offer) != &offer.command {
                     self.hold_back(offer, Reason::Forbidden);
@@ -86,7 +86,7 @@ impl Port {
                 version
             }
             Decision::Claim(claim, change) => {
-                self.take(offer, standing, out);
+                self.note_taken(offer, standing, out);
                 self.claim = Some(claim);
                 self.change(change, out);
                 self.writer.note_backer(grant);
@@ -110,7 +110,7 @@ impl Port {
         Taken::Not(wait)
     }
 
-    fn take(&mut self, offer: &Offer, standing: Standing, out: &mut Outside) {
+    fn note_taken(&mut self, offer: &Offer, standing: Standing, out: &mut Outside) {
         let Offer { grant, command, .. } = offer;
         self.writer.lapse_if_due(out);
         self.returning.note_taken(standing, grant, out.now);

@@ -9,8 +9,8 @@ use poletop_plan::kept::{Declaration, Drops, SavedState, Series};
 use poletop_plan::permit::{Permit, PermitRequest, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
-    Assignments, Contact, DeviceName, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind, Part,
-    PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
+    Assignments, Contact, DeviceName, Dropped, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind,
+    Part, PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
@@ -37,7 +37,7 @@ pub fn device() -> DeviceName {
 }
 
 pub fn leased(name: &str, failsafe: f64) -> Output {
-    output(name, OutputKind::Leased { failsafe: Number::from_f64(failsafe) })
+    output(name, OutputKind::leased(Number::from_f64(failsafe)))
 }
 
 /// A `hold` output whose command any gap ends.
@@ -109,6 +109,7 @@ pub struct Plan {
     pub address: &'static str,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
+    pub dropped: Vec<Dropped>,
     pub revocations: Vec<SignedRevocation>,
     pub drops: Drops,
 }
@@ -116,8 +117,24 @@ pub struct Plan {
 impl Plan {
     pub fn new(revision: u64, outputs: impl Into<Vec<Output>>) -> Plan {
         let (hosts, inputs, outputs, revocations) = (HOSTS.into(), Vec::new(), outputs.into(), Vec::new());
-        let drops = Drops::default();
-        Plan { revision, gateway: GATEWAY, sealer: "keeper", hosts, address: "", inputs, outputs, revocations, drops }
+        let (dropped, drops) = (Vec::new(), Drops::default());
+        Plan {
+            revision,
+            gateway: GATEWAY,
+            sealer: "keeper",
+            hosts,
+            address: "",
+            inputs,
+            outputs,
+            dropped,
+            revocations,
+            drops,
+        }
+    }
+
+    /// If it has no outputs of its own, the gateway then has no duty.
+    pub fn with_dropped(self, output: Output) -> Plan {
+        Plan { dropped: vec![Dropped { output, since: Revision(self.revision) }], ..self }
     }
 
     /// The deploy with that revision has dropped the `kept` state with this name and these columns.
@@ -142,8 +159,9 @@ impl Plan {
             self.hosts.iter().map(|name| (id(name), Contact { address: self.address.into(), ..contact(name) })).unzip();
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
         let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
-        let (parts, drops) = (vec![Arc::new(part)], self.drops.clone());
-        let slice = Slice { label, parts, neighbours, keeps, keepers, revocations, drops, contacts };
+        let parts = Vec::from_iter((!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part)));
+        let (dropped, drops) = ([(self.gateway.into(), self.dropped.clone())].into(), self.drops.clone());
+        let slice = Slice { label, parts, dropped, neighbours, keeps, keepers, revocations, drops, contacts };
         let sealed = slice.seal(seal_of(self.sealer));
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
     }

@@ -8,6 +8,7 @@ use poletop_protocol::timing::{LEASE, TICK};
 use poletop_protocol::{LogicalClock, Remote, Waypoint};
 
 use crate::assignments::after_revoking;
+use crate::dropped::dropping;
 use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output};
 use crate::rig::{Answer, Rig, START, ms, set};
 
@@ -598,7 +599,7 @@ fn a_dropped_output_goes_to_its_last_failsafe_whatever_the_old_plan_says() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
     let ends = rig.now + LEASE / 2;
-    rig.deploy(Plan::new(2, []));
+    rig.deploy(dropping(2, 1.5));
     for value in [9.0, 8.0, 9.0, 9.0] {
         rig.answer(0, under(1, value, 0));
         rig.wait(ms(1_000));
@@ -611,7 +612,7 @@ fn a_dropped_output_goes_to_its_last_failsafe_whatever_the_old_plan_says() {
 fn a_dropped_output_is_no_longer_tallied() {
     let mut rig = limited();
     assert_eq!(rig.gateway.outputs_in_failsafe(), 1);
-    rig.deploy(Plan::new(2, []));
+    rig.deploy(dropping(2, 1.5));
     rig.wait(LEASE);
     assert_eq!(rig.gateway.outputs_in_failsafe(), 0);
 }
@@ -644,9 +645,9 @@ fn a_held_value_gets_no_more_time_than_a_lease_once_its_output_has_a_failsafe() 
 
 #[test]
 fn the_failsafe_of_an_output_that_is_dropped_or_declared_hold_is_not_kept_in_force_until_it_is_leased_again() {
-    for outputs in [vec![], vec![output("limit", SURE)]] {
+    for plan in [dropping(2, 1.5), Plan::new(2, [output("limit", SURE)])] {
         let mut rig = limited();
-        rig.deploy(Plan::new(2, outputs));
+        rig.deploy(plan);
         rig.wait(LEASE);
         assert_eq!((rig.written(), rig.is_driven), (vec![(1.5, Lapse)], false));
         rig.deploy(Plan::new(3, [leased("limit", 1.5)]));

@@ -5,6 +5,7 @@ mod booklets;
 mod clocks;
 mod copies;
 mod doubts;
+mod dropped;
 mod holds;
 mod host;
 mod leases;

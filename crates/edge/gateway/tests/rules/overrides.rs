@@ -18,6 +18,7 @@ use poletop_protocol::report::{Query, Report};
 use poletop_protocol::timing::LEASE;
 
 use crate::assignments::after_revoking;
+use crate::dropped::dropping;
 use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output, retiring_the_first_key_of, seal_of};
 use crate::leases::{limited, long_limited_to};
 use crate::rig::{Answer, Rig, START, ms, set};
@@ -50,7 +51,7 @@ impl Rig {
     }
 
     /// The value that the equipment has, and the one that it reverts to.
-    fn equipment(&self) -> [f64; 2] {
+    pub fn equipment(&self) -> [f64; 2] {
         [self.last().value, self.last().failsafe().unwrap()].map(Number::to_f64)
     }
 
@@ -191,7 +192,7 @@ fn a_program_escapes_it_neither_by_dropping_the_output_nor_by_declaring_it_hold(
     assert_eq!(rig.written().pop(), Some((5.0, Rule)));
 
     let mut rig = stopped();
-    rig.deploy(Plan::new(2, []));
+    rig.deploy(dropping(2, 1.5));
     rig.wait(3 * LEASE);
     assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
     rig.give(lift(1));
@@ -387,19 +388,8 @@ fn a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts() {
 }
 
 #[test]
-fn a_stop_reaches_an_output_that_was_dropped_before_it() {
-    let mut rig = long_limited_to(5.0);
-    rig.deploy(Plan::new(2, []));
-    rig.wait(3 * LEASE);
-    assert_eq!((rig.equipment(), rig.is_driven), ([1.5, 1.5], false));
-    rig.give(at_most(0.0));
-    rig.wait(2 * LEASE);
-    assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
-}
-
-#[test]
 fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_declared_hold() {
-    for later in [Plan::new(2, []), Plan::new(2, [output("limit", SURE)])] {
+    for later in [dropping(2, 1.5), Plan::new(2, [output("limit", SURE)])] {
         let mut rig = long_limited_to(5.0);
         let old = rig.disk.clone();
         rig.give(at_most(0.0));
@@ -462,44 +452,13 @@ fn a_lift_gives_an_output_that_has_lapsed_the_failsafe_of_the_newest_plan() {
 #[test]
 fn a_lift_reaches_an_output_that_was_dropped_under_its_override_though_the_gateway_has_restarted() {
     let mut rig = stopped();
-    rig.deploy(Plan::new(2, []));
+    rig.deploy(dropping(2, 1.5));
     rig.wait(3 * LEASE);
     rig.restart(rig.disk.clone());
     rig.wait(2 * START);
     assert_eq!(rig.equipment(), [0.0, 0.0]);
     rig.give(lift(1));
     assert_eq!(rig.equipment(), [1.5, 1.5]);
-}
-
-#[test]
-fn no_override_or_lift_brings_back_the_failsafe_of_a_disk_that_a_host_has_shown_to_be_old() {
-    let mut rig = limited();
-    let old = rig.disk.clone();
-    rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
-    rig.deploy(Plan::new(3, []));
-    rig.restart(old);
-    rig.wait(2 * START);
-    rig.written();
-    rig.give(at_most(0.0));
-    rig.give(lift(1));
-    assert_eq!(rig.written(), []);
-}
-
-#[test]
-fn nor_does_a_second_restart_forget_that_it_was() {
-    let mut rig = limited();
-    let old = rig.disk.clone();
-    rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
-    rig.give(at_most(2.0));
-    rig.keepers.directives = vec![at_most(2.0).id()];
-    rig.deploy(Plan::new(3, []));
-    rig.wait(3 * LEASE);
-    rig.restart(old);
-    rig.give(at_most(2.0));
-    rig.wait(LEASE / 2);
-    rig.restart(rig.disk.clone());
-    rig.wait(2 * START);
-    assert_eq!((rig.equipment()[0], rig.only_ends_a_lease), (1.5, true));
 }
 
 impl Rig {

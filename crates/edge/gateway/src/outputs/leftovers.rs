@@ -1,0 +1,103 @@
+//! Outputs that no plan serves any more, and the fail-safes that they are still due.
+//!
+//! A deploy that drops an output leaves it in the assignment as its last fail-safe. It is written that once, and is then left alone
+//! unless an override bounds it. An output leaves the assignment only with its device. It is then *owed* the end of any lease that an
+//! earlier start may have left, which only the disk can tell.
+
+use poletop_number::Number;
+use poletop_plan::{Output, OutputKind, Revision};
+
+use super::{Outputs, Port, Right};
+use crate::driver::Owed;
+use crate::outside::Outside;
+use crate::{Action, Source, Write};
+
+/// Of an output that the assignment has only as its last fail-safe.
+#[derive(Clone, Copy, Debug)]
+pub struct Dropping {
+    /// The deploy that dropped it.
+    pub since: Revision,
+    /// Whether an earlier start has given it that fail-safe.
+    pub was_made_safe: bool,
+}
+
+impl Outputs {
+    /// The disk's assignment has just been followed. The last start may have left a setpoint at each output that it served, and at
+    /// those that the disk lists.
+    pub fn note_owed_failsafes(&mut self, out: &Outside) {
+        for port in &mut self.ports {
+            match &mut port.dropping {
+                Some(dropping) => dropping.was_made_safe = true,
+                None => port.writer.owed = port.assigned_failsafe(),
+            }
+        }
+        for Owed { device, name, revision, failsafe } in out.disk.saved().owed.iter().cloned() {
+            let port = self.find_or_add(&Output { device, name, kind: OutputKind::leased(failsafe) }, out.now);
+            let port = &mut self.ports[port];
+            port.writer.owed = Some((revision, failsafe));
+            port.dropping = port.dropping.map(|it| Dropping { was_made_safe: false, ..it });
+        }
+    }
+
+    /// Has the disk list each fail-safe that would be due if the gateway died now, and that its assignment would not tell the next start of.
+    pub(super) fn save_owed_failsafes(&self, out: &mut Outside) {
+        let debt = |port: &Port| {
+            let (revision, failsafe) = port.debt()?;
+            Some(Owed { device: port.device.clone(), name: port.name.clone(), revision, failsafe })
+        };
+        let owed = Vec::from_iter(self.ports.iter().filter_map(debt));
+        if owed != out.disk.saved().owed {
+            out.disk.change(|saved| saved.owed = owed);
+        }
+    }
+}
+
+impl Port {
+    fn debt(&self) -> Option<(Revision, Number)> {
+        let running = || {
+            let last = self.last().filter(|last| last.deadline().is_some())?;
+            Some((last.revision, self.declared_failsafe()))
+        };
+        match (&self.assigned, self.dropping) {
+            (_, Some(_)) => self.failsafe_due(),
+            (None, None) => self.writer.owed.or(self.undelivered).or_else(running),
+            // Only the disk of an earlier release lists one for an output that is now declared `hold`.
+            (Some(_), None) => self.writer.owed.filter(|_| !self.is_leased()),
+        }
+    }
+
+    /// Ends any lease of an earlier start, if no assignment will have that done. One whose device has become another's is owed nothing.
+    pub(super) fn pay(&mut self, holds_the_device: bool, out: &mut Outside) {
+        let Some((revision, failsafe)) = self.writer.owed else { return };
+        match self.right {
+            Right::None if !holds_the_device => self.writer.owed = None,
+            Right::None => self.fail_safe_unnumbered(revision, failsafe, out),
+            Right::Failsafe | Right::Write if !self.is_leased() => self.fail_safe_unnumbered(revision, failsafe, out),
+            _ => {}
+        }
+    }
+
+    /// Whether a dropped output needs a numbered write, to have this value and keep it for as long as it must.
+    pub(super) fn lacks_as_dropped(&self, failsafe: Number) -> bool {
+        let is_kept = |last: &Write| last.value == failsafe && !last.is_unnumbered() && !self.writer.is_left_alone;
+        self.writer.running_lease().is_none() && !self.last().is_some_and(is_kept)
+    }
+
+    /// Whether it has been dropped, and has nothing more to be written.
+    pub(super) fn has_its_last_failsafe(&self) -> bool {
+        let Some((dropping, (_, failsafe))) = self.dropping.zip(self.assigned_failsafe()) else { return false };
+        let has_it = self.last().map_or(dropping.was_made_safe, |last| {
+            (last.source, last.value) == (Source::Lapse, failsafe) && !last.is_unnumbered()
+        });
+        has_it && !self.bounding.is_overridden()
+    }
+
+    /// The output has been dropped or declared `hold`, so its fail-safe is kept in force only while it is overridden.
+    pub(super) fn leave_alone(&mut self, out: &mut Outside) {
+        let is_over = self.last().is_some_and(|last| last.source == Source::Lapse) && !self.bounding.is_overridden();
+        if self.writer.if_vacant.take().is_some() || is_over && !std::mem::replace(&mut self.writer.is_left_alone, true)
+        {
+            out.actions.push_back(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() });
+        }
+    }
+}

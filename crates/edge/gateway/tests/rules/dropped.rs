@@ -1,0 +1,134 @@
+//! Outputs that a deploy has dropped, and what a start with no permit may do to a device.
+
+use poletop_gateway::Saved;
+use poletop_gateway::Source::{Failsafe, Lapse, Rule};
+use poletop_plan::Revision;
+use poletop_protocol::timing::LEASE;
+
+use crate::host::{Plan, SURE, leased, output};
+use crate::leases::{limited, long_limited_to};
+use crate::overrides::{at_most, lift};
+use crate::rig::{Rig, START, ms, set};
+
+/// It leaves the gateway no duty.
+pub fn dropping(revision: u64, failsafe: f64) -> Plan {
+    Plan::new(revision, []).with_dropped(leased("limit", failsafe))
+}
+
+fn long_dropped() -> Rig {
+    let mut rig = long_limited_to(5.0);
+    rig.deploy(dropping(2, 1.5));
+    rig.wait(3 * LEASE);
+    assert_eq!((rig.written(), rig.is_driven), (vec![(5.0, Rule), (1.5, Lapse)], false));
+    rig
+}
+
+#[test]
+fn a_dropped_output_that_has_had_its_failsafe_is_not_written_again_by_a_restart_or_a_later_change() {
+    let mut rig = long_dropped();
+    rig.deploy(Plan { revision: 3, ..dropping(2, 1.5) });
+    rig.restart(rig.disk.clone());
+    rig.wait(3 * START);
+    rig.stop();
+    assert_eq!(rig.written(), []);
+}
+
+#[test]
+fn a_stop_reaches_it_and_is_confirmed_and_lifted_whatever_the_disk() {
+    for is_empty in [false, true] {
+        let mut rig = long_dropped();
+        rig.restart(if is_empty { Saved::default() } else { rig.disk.clone() });
+        rig.wait(3 * START);
+        rig.give(at_most(0.0));
+        rig.wait(2 * LEASE);
+        assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
+        assert_eq!(rig.gateway.confirmed_overrides().count(), 1);
+        rig.give(lift(1));
+        rig.wait(2 * LEASE);
+        assert_eq!((rig.equipment(), rig.is_driven), ([1.5, 1.5], false));
+    }
+}
+
+#[test]
+fn an_override_that_allows_its_failsafe_is_confirmed_too() {
+    let mut rig = long_dropped();
+    rig.give(at_most(2.0));
+    rig.wait(2 * LEASE);
+    assert_eq!((rig.equipment(), rig.gateway.confirmed_overrides().count()), ([1.5, 1.5], 1));
+}
+
+#[test]
+fn an_old_disk_writes_the_last_failsafe_of_the_plan_and_not_its_own_with_a_version() {
+    let mut rig = limited();
+    let old = rig.disk.clone();
+    rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
+    rig.deploy(dropping(3, 0.5));
+    rig.wait(3 * LEASE);
+    rig.written();
+    rig.restart(old);
+    rig.wait(3 * START);
+    assert_eq!((rig.written(), rig.is_driven), (vec![(0.5, Failsafe), (0.5, Lapse)], false));
+    assert_eq!((rig.last().revision, rig.last().is_unnumbered()), (Revision(3), false));
+}
+
+#[test]
+fn a_gateway_that_has_missed_the_last_failsafe_writes_it_after_its_own() {
+    let mut rig = long_limited_to(5.0);
+    rig.deploy(dropping(3, 0.5));
+    rig.wait(3 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([0.5, 0.5], false));
+}
+
+#[test]
+fn a_disk_from_an_earlier_drop_does_not_pass_for_one_that_has_ended_the_lease() {
+    let mut rig = long_dropped();
+    let old = rig.disk.clone();
+    rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
+    rig.answer(0, [set(5.0)]);
+    assert_eq!(rig.written().pop(), Some((5.0, Rule)));
+    rig.hosts.iter_mut().for_each(|host| host.plan = dropping(4, 1.5));
+    rig.keepers.revision = 4;
+    rig.restart(old);
+    rig.wait(3 * START);
+    assert_eq!(rig.written(), [(1.5, Failsafe), (1.5, Lapse)]);
+}
+
+#[test]
+fn its_failsafe_is_written_though_the_gateway_dies_at_any_moment_after_the_drop_and_has_no_leader() {
+    for (after_ms, has_leader) in [(0, true), (0, false), (300, true), (300, false)] {
+        let mut rig = long_limited_to(5.0);
+        rig.deploy(dropping(2, 1.5));
+        rig.wait(ms(after_ms));
+        rig.keepers.has_leader = has_leader;
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+        assert_eq!((rig.last().value.to_f64(), rig.only_ends_a_lease), (1.5, !has_leader));
+        rig.keepers.has_leader = true;
+        rig.wait(3 * START);
+        rig.written();
+        rig.restart(rig.disk.clone());
+        rig.wait(3 * START);
+        assert_eq!(rig.written(), []);
+    }
+}
+
+#[test]
+fn with_no_permit_a_failsafe_only_ends_a_lease() {
+    let mut rig = Rig::new(Plan::new(1, [leased("reactive", 1.5)]));
+    rig.keepers.has_leader = false;
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    assert_eq!((rig.written(), rig.only_ends_a_lease), (vec![(1.5, Lapse)], true));
+}
+
+#[test]
+fn an_old_disk_writes_nothing_to_an_output_that_is_now_declared_hold_whatever_its_hosts_remember() {
+    let mut rig = limited();
+    let old = rig.disk.clone();
+    rig.deploy(Plan::new(2, [output("limit", SURE)]));
+    rig.answer(0, [set(7.0)]);
+    rig.hosts.iter_mut().for_each(|host| host.claim = None);
+    rig.restart(old);
+    rig.wait(3 * START);
+    assert_eq!(rig.written(), [(7.0, Rule)]);
+}
