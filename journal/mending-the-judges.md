@@ -15,24 +15,25 @@ One gateway could send but not receive, a fact was saved, and all 600 inverters 
 | **Ask the reference, without the readings of gateways in trouble** | Chosen. It is run twice every 500 ms, and only while some output has been in fail-safe for too long. |
 
 A cause lasts 3 s after its end, and a spell may then last 2 s, which together are the 5 s of promise 1. The tester's four cases now give 0, 0, 599 and 119 violations, as they should.
-180 seeds of the search, from nine ranges, gave none: their faults overlap too much, and `convergence` already covers their lulls.
+Of 430 seeds of the search, from twelve ranges, none failed by it alone: their faults overlap too much, and `convergence` already covers their lulls.
+It did fail one simulated test, and two runs of [the merit order](timing-any-program.md). Those are known issues now.
 
 My first version counted the 3 s twice, once for the gateway's trouble and once for the reference's finding. The test of the boundary showed that.
 
 **What it still lets pass.** Two controllers out in an area excuse that area, though a site has four hosts. A state that its gateway reports as missing is a cause, since after a fault the language may demand that.
-One link that is too slow excuses everybody, since the record has only the worst. Spells of under 2 s in all are only counted, in `failsafe_share`. The peers are not held to it, since all their devices need one centre.
+One link that is too slow excuses everybody, since the record has only the worst. Spells of under 2 s in all are only counted, in `failsafe_share`. A run that is void for the plant's lag is unchecked, since its gateways were starved. The peers are not held to it, since all their devices need one centre.
 
 ## The others
 
 | what was wrong | now |
 | --- | --- |
-| A stop had no members once a deploy had dropped `limit`, so nothing was checked. Nor was a device that moved before it had confirmed. | A stop covers a dropped output while the device stays at its gateway. The tester's scenario gives 9 violations on `1dd232bf`. A moved device is due 5 s after the deploy must have reached its gateways. |
+| A stop had no members once a deploy had dropped `limit`, so nothing was checked. Nor was a device that moved before it had confirmed. | A stop covers a dropped output while the device stays at its gateway. The tester's scenario gives 9 violations. So did 8 of 160 seeds with overrides, such as 70000047; the three that I read were that same bug. A moved device is due 5 s after the deploy must have reached its gateways. |
 | `omission` dated an answer by the write that it caused. Near an override that write might be another's, so it fell back on the lease's end, and an outage up to 2 s later excused the answer. Every renewal was dated so too. | The plant notes when its gateway obeys each answer. That deleted the guess. I first looked for a bound in the order of the traces, but they give only lower ones. |
 | Any restart excused a withheld command. | Only at a device that cannot be read back. |
-| `reversal` went through the whole scope for each pair of cuts, and each site has cuts of its own. So a grid-wide total cost sites × pairs × readings. | Cuts are compared lane by lane, and each pair of layers once, so the factor of the sites is gone. Matching subtrees by a hash of their readings would gain nothing more, since the sites' own lanes cost as much. Only a deploy that moves readings between lanes needs whole cuts; in a scope of over 5,000 readings those cases are counted as unchecked. |
+| `reversal` went through the whole scope for each pair of cuts, and each site has cuts of its own. So a grid-wide total cost sites × pairs × readings. | Cuts are compared lane by lane, and each pair of layers once, so the factor of the sites is gone. On 100 controllers under a cap, the profile of `verify` had 20 s in walking cuts before, in a release build, and 7 s after, in a development build; both include the other checks' walks. Nothing larger was tried. Matching subtrees by a hash of their readings would gain nothing more, since the sites' own lanes cost as much. Only a deploy that moves readings between lanes needs whole cuts; in a scope of over 5,000 readings those cases are counted as unchecked. |
 | The plant stopped noting a device's rows once it left the assignment, so a right fail-safe looked wrong (seeds 118800468 and 118800339). | It follows them until the device's lease has ended. |
 | A row that changed in the instant of a fail-safe was taken to have come first (seed 118500833). | Either row is right in that microsecond, and only then. |
-| A real run sent a schedule as text, which the keepers refused for its size, and the run passed. | It is packed as `poletop schedule` does, and a refused request voids a run. The simulator still sends text, since packing would redraw every seed with a schedule. |
+| A real run sent a schedule as text, which the keepers refused for its size, and the run passed. | It is packed as `poletop schedule` does, and a refused request voids a run. A file of 1.6 million rows, whose text would be a request of 80 MB, was then saved in 2.8 s. The simulator still sends text, since packing would redraw every seed with a schedule. |
 
 ## Bounds
 
@@ -41,6 +42,7 @@ A `should_panic` test passed however much worse its bug got, and no open story c
 
 For a bug that needs luck, to play every draw would have cost the suite many minutes: one has 1,000. So a few are always played, then more until one shows it, and their mean is bounded. Those bounds are loose, since any change of
 timing redraws them: 1.3 to 90 times today's figure, the most for the rarest. They catch a bug that becomes common, and not one that doubles. Where the outcome is all or nothing, as with an inverter at full power, the bound is 1 and adds little.
+A simulated story is redrawn in the same way. Six seeds of `living_gateway_given_up…` gave from 1 to 777 violations, so its bound is 1,500.
 The cold start's time stops at 20 s, where the simulator gives up, so it now runs for a minute more and measures the mean wait.
 
 ## Deleted

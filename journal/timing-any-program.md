@@ -30,3 +30,40 @@ To keep that doubt for the whole outage would have made the range so wide, with 
 - Records that are doctored by a known delay, a fail-safe or a stuck timer give just that.
 
 A wrong guess: I expected *every* step to take two hops. At 40 ms one took 171 ms, and at 120 ms both took 265 to 290. The writes showed that the timer was right, and the wait was the product's.
+
+## The first figures
+
+These are of `0cc39a44`, simulated for a minute on 60 controllers, 400 inverters and 40 feeders, with the seeds 4111, 4112 and 4113. No speed work had been done.
+
+    poletop generate lakeshore --controllers 60 --inverters 400 --feeders 40 --seed 4111 --out grid
+    python3 benches/scenarios --grid grid --seed 4111 --out out merit-order homes one-signal
+
+The round's benchmark has other programs of the same kinds, which I have not seen, timed by other code on `1dd232bf`. So its figures, in brackets, are no check on these.
+
+| | `merit-order` | `homes` | `one-signal` | target |
+| --- | --- | --- | --- | --- |
+| within 1 s, by devices, % | 98.8; 98.5; 98.3 (100) | 100; 100; 99.8 (83) | 100; 100; 100 (98) | 99.9 |
+| the same in the worst phase | 94.8; 93.6; 95.5 | 100; 100; 99.0 | 100; 100; 100 | 99 |
+| p99, ms | 1,031; 1,020; 1,185 (901) | 821; 823; 888 (3,077) | 988; 731; 892 (1,035) | 800 |
+| in fail-safe, % | 0.16; 0.84; 0.11 (0.02) | 0.002; 0; 0 (0.94) | 0; 0.003; 0.006 (0.76) | 0.02 |
+| a gateway, B/s | 1,102; 880; 882 (2,078) | 1,049; 1,042; 1,049 (3,937) | 2,378; 2,328; 2,617 (8,989) | 1,000 |
+| the busiest board, kB/s | 80; 66; 60 (297) | 339; 269; 327 (1,219) | 164; 191; 180 (929) | 200 |
+
+The second `merit-order` is **void**: a pole's death left 65 bystanders in fail-safe, for about 3 s. Earlier runs, on the seed 4101, were worse. On 80 controllers and only 5 feeders the merit order had 85% within 1 s and 1.3% in fail-safe,
+and was void by `convergence` and `bystanders`. `one-signal` had 94.5%, and 64% amid changes.
+
+On real processes, a `homes` of 60 homes, as yet without its street's timer, had every episode within 1 s and 1,572 B/s; simulated, it had the same and 1,453 B/s. Their p99s were 104 and 466 ms, each of about 250 outputs. The machine was far too busy to say more.
+
+### The worst gaps
+
+1. **A merit order over a large feeder, on harsh links.** Poles' links overflow, and some gateways go unserved for half a minute with no fault. A wired pole's death can fail its whole feeder safe. Both are stories now.
+2. **Small steps under a total.** With `backstop.rules` binding on 1,200 inverters, and noise in their meters, 65% of the weight was within 1 s, and the p99 was 1,342 ms. I take it that a small move waits for its lease's renewal, but did not trace that.
+3. **Changes.** The worst phase is mostly that of the facts and the deploy, since a reading waits for the revision that is spreading.
+4. **A timer on a slow meter** seems to end about 800 ms late, if its atom reads other gateways: adding one took the homes' p99 from 137 ms to 820. One that reads only its own gateway ends at once, so my first `homes` showed nothing.
+5. **Bytes.** A signal costs a cellular gateway 2.4 times the target. The homes' busiest board is over its target with only 400 homes.
+
+These grids are small, and so are the merit order's 400 outputs that should move in a run. All the figures will be worse at full size.
+
+### What timing costs
+
+Where few readings change it adds little. With noise under a total, on 1,200 inverters for 10 s, a budget of ten million device-runs made the whole simulation take 45 CPU-seconds in a development build, and dated episodes to 4 ms. The budget is now four million.

@@ -253,6 +253,11 @@ impl Lag {
         }
     }
 
+    /// Whether a plant with this lag was too busy to time anything, which makes its run void.
+    pub fn is_too_long(&self) -> bool {
+        self.p99_ms() > 20.0
+    }
+
     pub fn p99_ms(&self) -> f64 {
         let mut left = self.0.values().sum::<u64>() / 100;
         for (&tenths, &count) in self.0.iter().rev() {

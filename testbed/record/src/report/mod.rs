@@ -22,9 +22,6 @@ pub use service::{Offered, Servable};
 
 use crate::{Answer, Customer, Moment, Operation, Peak, Record, Source, Time, Write};
 
-/// A plant later than this with its readings was too busy to time anything.
-const MOST_LAG_MS: f64 = 20.0;
-
 /// Serializes as the report file, and displays as a summary for a person.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -224,7 +221,7 @@ fn void_reasons(record: &Record, violations: Promises, checked: Promises) -> Vec
         reasons.push("its readings were frozen, but no lull came in which convergence could be checked".to_owned());
     }
     let lag = record.plant.totals.lag.p99_ms();
-    if lag > MOST_LAG_MS {
+    if record.plant.totals.lag.is_too_long() {
         reasons.push(format!("the plant itself ran {lag} ms late at p99, so the machine was too busy for these times"));
     }
     reasons

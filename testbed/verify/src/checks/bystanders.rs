@@ -10,7 +10,8 @@
 //! - the device's scope spans several areas, and controllers are out in two;
 //! - a deploy is spreading, or any save that the keepers may have failed to finish.
 //!
-//! A case is unchecked if the reference could not be afforded for all of its times.
+//! A case is unchecked if the reference could not be afforded for all of its times. All are if the plant itself ran late, since it
+//! has the gateways. Such a run is void in any case.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
@@ -165,6 +166,9 @@ impl<'a> Bystanders<'a> {
     }
 
     pub fn check(self, tally: &mut Tally) {
+        if self.record.plant.totals.lag.is_too_long() {
+            return tally.unchecked += self.spells;
+        }
         let found = self.found.into_inner().expect("no holder panics");
         tally.checked += self.spells;
         for (place, suspect) in self.suspects.iter().enumerate() {

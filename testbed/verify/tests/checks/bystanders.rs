@@ -126,3 +126,14 @@ fn a_deploy_is_a_cause_and_a_fact_is_not() {
     };
     assert_eq!(["deploy", "put"].map(|verb| failures(LONG, saving(verb))), [0, 1]);
 }
+
+#[test]
+fn nothing_is_checked_in_a_run_that_is_void_for_its_plants_lag() {
+    for (lag_ms, counts) in [(20, (1, 0)), (21, (0, 1))] {
+        let mut story = Story::new();
+        story.writes().clear();
+        story.record.plant.totals.lag.add(std::time::Duration::from_millis(lag_ms), 1);
+        let verdict = verify(&story.finish());
+        assert_eq!((verdict.violations.bystanders, verdict.unchecked.bystanders), counts);
+    }
+}
