@@ -83,6 +83,10 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [The gateway's drivers](drivers.md) | In part: see [equipment-identity](equipment-identity.md) |
 | [A driver knows whom it is talking to](equipment-identity.md) | Yes |
 | [Columns and spaces that change a row's meaning](ignored-columns.md) | Yes |
+| [One manifest for each site](manifests.md) | Yes |
+| [Overrides](overrides.md) | Yes, but manifests have replaced lifts and the lists in permits |
+| [Schedules](schedules.md) | Yes, but rows now wait for their manifest |
+| [The gateway's drivers](drivers.md) | Yes |
 | [The gateway: late writes, and the cost of leases](gateway.md) | No: see [gateway-versions](gateway-versions.md) |
 | [Stock inverters](sunspec.md) | No: see [drivers](drivers.md) |
 

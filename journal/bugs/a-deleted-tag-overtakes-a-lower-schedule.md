@@ -10,3 +10,5 @@
 To hold each slice back until its host has every bundle would put a crew's tag behind a day of envelopes, which on a narrow link takes many seconds.
 
 **Test.** The story `a_deleted_tag_overtakes_a_lower_schedule`.
+
+**Since fixed by [manifests](../manifests.md),** which have replaced any waits and unit tests above. A slice now comes with a manifest that names its bundle, and raises nothing until that is here.

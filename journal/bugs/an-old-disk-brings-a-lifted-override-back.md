@@ -16,3 +16,5 @@ That left a race, which the story lost in 11 plays of 11 on a busy machine. So f
 **Cost.** Controllers that have restarted, and reach no keeper, give no `--at-least` to a gateway that missed it.
 
 **What is left.** The old disk's own gateway keeps the bound until a permit or the lift reaches it, so with no leader its fail-safe is raised. It cannot tell a lifted override from one in force.
+
+**Since fixed by [manifests](../manifests.md),** which have replaced any waits and unit tests above. Hosts now store the manifest that ends the override, and a lower bound acts only under a manifest that names it.

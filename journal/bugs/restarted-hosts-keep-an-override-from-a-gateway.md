@@ -17,3 +17,5 @@ By the code, a depot does not offer a piece that the host has shown to it, so th
 **Left.** An old disk can again bring back a lifted override that has both bounds, as it could before 8fe5162a. That is the lesser harm. With no leader, a returning gateway lacks a plain `--at-least` that its restarted hosts hold back.
 
 **Test.** The story `restarted_hosts_keep_an_override_with_two_bounds_from_a_gateway`, and its `--leader`. With only the upper bound it passes. `restarted_hosts_with_no_leader_keep_an_at_least_from_a_gateway` shows the plain `--at-least`, which is open.
+
+**Since fixed by [manifests](../manifests.md),** which have replaced any waits and unit tests above. Hosts now store their overrides and manifests, and hold no piece back.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash_tree::{Hash, HashTree};
 use crate::kept::Drops;
+use crate::manifest::{AttachedManifest, SealedManifest};
 use crate::{
     Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
     SealedSlice, Shape, Signatures, SiteId, Slice, Timing, Word, deflate, earlier,
@@ -123,6 +124,7 @@ pub struct SealedAssignment {
     /// The hash of the rest of the slice.
     slice: Hash,
     seal: Arc<[u8]>,
+    manifest: Option<AttachedManifest>,
 }
 
 impl Slice {
@@ -200,7 +202,10 @@ impl Assignments {
             let path = self.tree.path(place);
             let bytes =
                 if bytes.len() > LONGEST_PLAIN { [&DEFLATED[..], &deflate(bytes)].concat() } else { bytes.clone() };
-            (*gateway, SealedAssignment { bytes, path, slice, seal: sealed.seal.clone() })
+            (
+                *gateway,
+                SealedAssignment { bytes, path, slice, seal: sealed.seal.clone(), manifest: sealed.manifest.clone() },
+            )
         })
     }
 }
@@ -208,11 +213,20 @@ impl Assignments {
 impl From<poletop_earlier::gateway::SealedAssignment> for SealedAssignment {
     /// Only a keeper can seal an assignment, so it is kept as it is, and upgraded as it is opened.
     fn from(old: poletop_earlier::gateway::SealedAssignment) -> SealedAssignment {
-        SealedAssignment { bytes: old.bytes, path: old.path, slice: old.slice, seal: old.seal.into() }
+        SealedAssignment { bytes: old.bytes, path: old.path, slice: old.slice, seal: old.seal.into(), manifest: None }
     }
 }
 
 impl SealedAssignment {
+    /// That which came with its slice. One that an earlier release sealed has none.
+    pub fn manifest(&self) -> Option<SealedManifest> {
+        Some(self.manifest.as_ref()?.detach(&self.seal))
+    }
+
+    pub fn is_of_an_earlier_release(&self) -> bool {
+        self.plain().is_some_and(|bytes| !bytes.starts_with(&FORMAT))
+    }
+
     /// The assignment and who sealed it, unless it is forged or damaged.
     pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, KeyId)> {
         let bytes = self.plain()?;

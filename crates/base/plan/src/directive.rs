@@ -1,7 +1,7 @@
-//! A directive is data that reaches gateways without the compiler: a piece of an override, or the lift that ends one.
+//! A directive is one piece of an override, as it reaches gateways without the compiler.
 //!
-//! A directive never changes. Its *subject* grows by further pieces, and ends only by a lift, which is for good. So any two
-//! nodes can merge what they have, in any order, and a directive that is absent means nothing.
+//! A directive never changes. Its *subject* grows by further pieces, and ends for good when a [manifest](crate::manifest) shows that
+//! it has been lifted. So any two nodes can merge what they have, in any order, and a directive that is absent means nothing.
 
 use std::fmt;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::evidence::Standing;
 use crate::hash_tree::short;
+use crate::manifest::Position;
 use crate::overrides::{Override, Piece, Reach};
 use crate::schedule::Uptake;
 use crate::{KeyGeneration, KeyId, NodeId, Signatures, SiteId};
@@ -18,10 +19,11 @@ use crate::{KeyGeneration, KeyId, NodeId, Signatures, SiteId};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Subject(#[serde(with = "postcard::fixint::le")] pub u64);
 
+/// Manifests pass between nodes as directives do, so they have these too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DirectiveId {
     pub subject: Subject,
-    /// A hash of the piece, or 0 for the lift.
+    /// A hash of the piece.
     #[serde(with = "postcard::fixint::le")]
     piece: u64,
 }
@@ -31,13 +33,9 @@ pub struct Directive {
     pub subject: Subject,
     /// How many revocations its sealer knew of. After each, every piece is sealed afresh, as a new directive.
     pub generation: u64,
-    pub content: Content,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Content {
-    Lift,
-    Override(Arc<Piece>),
+    /// An entry of the keepers' log as of which the piece was in force. `None` if the override first went out unsaved.
+    pub saved: Option<Position>,
+    pub piece: Arc<Piece>,
 }
 
 /// With a keeper's seal, so that it can be taken from anyone.
@@ -69,8 +67,10 @@ pub struct Confirmation {
 pub enum FromTheField {
     /// It has these, and the keeper has not given it them. They come again until it does.
     Found(Vec<Directive>),
-    /// Some node has lifts of these whose seals no longer count. It goes on asking for them.
-    VoidLifts(Vec<Subject>),
+    /// Manifests have ended these overrides. They come again until the keeper says that it has their lifts.
+    Lifted(Vec<Subject>),
+    /// Some manifest of the keeper's slices has this number. Later ones must have higher.
+    Numbered(u64),
     /// Some node may have missed what was saved. A leader replies with this number.
     Question(u64),
     /// The latest save of a schedule that some controller has, by its own word.
@@ -93,13 +93,9 @@ impl Subject {
         Subject(short(hash("poletop 1 reclaimed subject", &(self, terms))))
     }
 
-    pub fn lift(self) -> DirectiveId {
-        DirectiveId { subject: self, piece: 0 }
-    }
-
     /// The ids that its pieces can have.
     pub fn pieces(self) -> std::ops::RangeInclusive<DirectiveId> {
-        DirectiveId { subject: self, piece: 1 }..=DirectiveId { subject: self, piece: u64::MAX }
+        DirectiveId { subject: self, piece: 0 }..=DirectiveId { subject: self, piece: u64::MAX }
     }
 }
 
@@ -110,8 +106,9 @@ impl fmt::Display for Subject {
 }
 
 impl DirectiveId {
-    pub fn is_a_lift(self) -> bool {
-        self == self.subject.lift()
+    /// They sort before any piece, and so go ahead of a backlog.
+    pub(crate) fn of_a_manifest(hash: u64) -> DirectiveId {
+        DirectiveId { subject: Subject(0), piece: hash }
     }
 }
 
@@ -128,33 +125,32 @@ impl Confirmation {
 }
 
 impl Directive {
+    /// Copies that differ only in when they are known to have been in force have the same.
     pub fn id(&self) -> DirectiveId {
-        match self.content {
-            Content::Lift => self.subject.lift(),
-            Content::Override(_) => DirectiveId { subject: self.subject, piece: short(self.text()).max(1) },
-        }
+        DirectiveId { subject: self.subject, piece: short(hash_of_a_piece(self.subject, self.generation, &self.piece)) }
     }
 
-    pub fn piece(&self) -> Option<&Arc<Piece>> {
-        if let Content::Override(piece) = &self.content { Some(piece) } else { None }
+    /// As manifests have it. It stays the same when the piece is sealed afresh.
+    pub fn name(&self) -> DirectiveId {
+        Directive::name_of(self.subject, &self.piece)
     }
 
-    pub fn has_a_lower_bound(&self) -> bool {
-        self.piece().is_some_and(|piece| piece.of.allowed.at_least.is_some())
+    pub fn name_of(subject: Subject, piece: &Piece) -> DirectiveId {
+        DirectiveId { subject, piece: short(hash_of_a_piece(subject, 0, piece)) }
     }
 
-    /// Such a piece can only raise an output.
-    pub fn has_no_upper_bound(&self) -> bool {
-        self.piece().is_some_and(|piece| piece.of.allowed.at_most.is_none())
+    /// Of a set of names, in any order. That of none is 0.
+    pub fn digest_of(names: impl IntoIterator<Item = DirectiveId>) -> u64 {
+        names.into_iter().fold(0, |sum, name| sum.wrapping_add(name.piece))
     }
 
     pub fn is_a_stop(&self) -> bool {
-        self.piece().is_some_and(|piece| piece.of.name == crate::overrides::STOP)
+        self.piece.of.name == crate::overrides::STOP
     }
 
-    /// The gateways that it is for, unless it is for all. A lift goes wherever its subject went.
+    /// The gateways that it is for, unless it is for all.
     pub fn gateways(&self) -> Option<impl Iterator<Item = NodeId>> {
-        match &self.piece()?.reach {
+        match &self.piece.reach {
             Reach::Everywhere => None,
             Reach::Devices(covers) => Some(covers.iter().map(|cover| cover.gateway)),
         }
@@ -169,7 +165,8 @@ impl Directive {
     }
 
     fn text(&self) -> [u8; 32] {
-        hash("poletop 1 directive", self)
+        let piece = hash_of_a_piece(self.subject, self.generation, &self.piece);
+        self.saved.map_or(piece, |saved| hash("poletop 1 saved directive", &(piece, saved)))
     }
 }
 
@@ -177,27 +174,6 @@ impl SealedDirective {
     /// As a gateway's disk had it. The seal is not checked.
     pub fn as_stored(directive: Directive, seal: Vec<u8>) -> SealedDirective {
         SealedDirective { directive, seal: seal.into() }
-    }
-
-    /// A seal is a signature of so many bytes, and then the sealer's certificate.
-    const SIGNATURE_BYTES: usize = 64;
-
-    /// With a short digest in place of the certificate, and then that certificate. `None` if it would be no shorter.
-    pub fn abridged(&self) -> Option<(SealedDirective, &[u8])> {
-        let (signature, certificate) = self.seal.split_at_checked(Self::SIGNATURE_BYTES)?;
-        let seal = [signature, &short(hash("poletop 1 certificate", &certificate)).to_le_bytes()].concat();
-        let abridged = SealedDirective { directive: self.directive.clone(), seal: seal.into() };
-        (abridged.seal.len() < self.seal.len()).then_some((abridged, certificate))
-    }
-
-    /// That digest, if it is abridged.
-    pub fn lacking_certificate(&self) -> Option<u64> {
-        Some(u64::from_le_bytes(self.seal.get(Self::SIGNATURE_BYTES..)?.try_into().ok()?))
-    }
-
-    /// Undoes [`SealedDirective::abridged`].
-    pub fn complete_with(&mut self, certificate: &[u8]) {
-        self.seal = self.seal.iter().take(Self::SIGNATURE_BYTES).chain(certificate).copied().collect();
     }
 
     /// Of the key that it says has sealed it.
@@ -209,6 +185,11 @@ impl SealedDirective {
     pub fn sealer(&self, signatures: &dyn Signatures) -> Option<KeyId> {
         signatures.sealing_key(&self.directive.text(), &self.seal)
     }
+}
+
+/// The seals on gateways' disks are of this, so it must not change.
+fn hash_of_a_piece(subject: Subject, generation: u64, piece: &Piece) -> [u8; 32] {
+    hash("poletop 1 directive", &(subject, generation, 1_u8, piece))
 }
 
 fn hash(context: &str, value: &impl Serialize) -> [u8; 32] {

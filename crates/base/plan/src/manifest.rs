@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::directive::{DirectiveId, Subject};
+use crate::directive::{Directive, DirectiveId, Subject};
 use crate::hash_tree::short;
 use crate::schedule::Mark;
 use crate::{KeyId, NodeId, Revision, Revocations, Signatures, SiteId};
@@ -38,6 +38,14 @@ pub struct Version {
     pub number: u64,
 }
 
+/// Enough to tell whether a node is as current as the leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub version: Version,
+    /// A digest of the overrides and the rows. Keepers may give the same ones different numbers.
+    pub parts: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub site: SiteId,
@@ -50,6 +58,7 @@ pub struct Manifest {
     #[serde(with = "postcard::fixint::le")]
     pub gateways: u64,
     pub bundle: Option<Mark>,
+    /// In order.
     pub overrides: Vec<Named>,
     /// The latest lifts of overrides that went out with no position, as a stop does before it is saved.
     pub lifted: Vec<Subject>,
@@ -58,6 +67,7 @@ pub struct Manifest {
 /// One piece of an override.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Named {
+    /// See [`Directive::name`].
     pub piece: DirectiveId,
     /// Which of the site's gateways need it. With none, all do.
     pub gateways: Vec<Tag>,
@@ -119,6 +129,12 @@ impl Coverage {
     }
 }
 
+impl Summary {
+    pub fn is_as_current_as(self, other: Summary) -> bool {
+        self.version >= other.version || self.version.revision == other.version.revision && self.parts == other.parts
+    }
+}
+
 impl From<NodeId> for Tag {
     fn from(gateway: NodeId) -> Tag {
         Tag((gateway.0 as u16).to_le_bytes())
@@ -148,8 +164,22 @@ impl Manifest {
         Version { revision: self.slices.iter().copied().max().unwrap_or_default(), number: self.number }
     }
 
+    pub fn summary(&self) -> Summary {
+        let overrides = Directive::digest_of(self.overrides.iter().map(|named| named.piece));
+        Summary { version: self.version(), parts: overrides ^ self.bundle.map_or(0, |mark| mark.digest) }
+    }
+
+    /// One that differs only in its slices has the same, since it travels with those.
+    pub fn id(&self) -> DirectiveId {
+        DirectiveId::of_a_manifest(short(Manifest { slices: Vec::new(), ..self.clone() }.text()))
+    }
+
     pub fn names(&self, subject: Subject) -> bool {
-        self.overrides.iter().any(|named| named.piece.subject == subject)
+        self.overrides.binary_search_by_key(&subject, |named| named.piece.subject).is_ok()
+    }
+
+    pub fn names_the_piece(&self, name: DirectiveId) -> bool {
+        self.overrides.binary_search_by_key(&name, |named| named.piece).is_ok()
     }
 
     pub fn pieces_for(&self, gateway: NodeId) -> impl Iterator<Item = DirectiveId> {
@@ -157,8 +187,8 @@ impl Manifest {
         self.overrides.iter().filter(is_for_it).map(|named| named.piece)
     }
 
-    /// Whether it shows an override to be lifted, if that had a piece for one of its gateways as of `saved`.
-    pub fn ends(&self, subject: Subject, saved: Option<Position>) -> bool {
+    /// Whether it shows that the override has been lifted. The piece must be for one of its gateways.
+    pub fn ends(&self, &Directive { subject, saved, .. }: &Directive) -> bool {
         let is_known = saved.is_some_and(|save| self.coverage.covers(save)) || self.lifted.contains(&subject);
         is_known && !self.names(subject)
     }
@@ -173,10 +203,14 @@ impl Manifest {
 }
 
 impl SealedManifest {
-    /// `None` if it is forged or damaged, or its sealer may not have sealed it.
-    pub fn check(self, signatures: &dyn Signatures, revocations: &Revocations) -> Option<CheckedManifest> {
-        let sealer = signatures.sealing_key(&self.manifest.text(), &self.seal)?;
-        revocations.admits(sealer, self.manifest.version().revision).then_some(CheckedManifest { sealed: self, sealer })
+    /// `None` if it is forged or damaged.
+    pub fn check(self, signatures: &dyn Signatures) -> Option<CheckedManifest> {
+        Some(CheckedManifest { sealer: signatures.sealing_key(&self.manifest.text(), &self.seal)?, sealed: self })
+    }
+
+    /// For one that the keeper in this process has sealed.
+    pub fn as_sealed_by(self, holder: NodeId, signatures: &dyn Signatures) -> CheckedManifest {
+        CheckedManifest { sealer: KeyId { holder, generation: signatures.generation_in(&self.seal) }, sealed: self }
     }
 
     /// `beside` is the seal of what it travels with.
@@ -192,6 +226,12 @@ impl AttachedManifest {
     pub fn detach(&self, beside: &[u8]) -> SealedManifest {
         let shared = &beside[beside.len().saturating_sub(self.shared_bytes)..];
         SealedManifest { manifest: self.abridged.manifest.clone(), seal: [&self.abridged.seal, shared].concat().into() }
+    }
+}
+
+impl CheckedManifest {
+    pub fn is_admitted_by(&self, revocations: &Revocations) -> bool {
+        revocations.admits(self.sealer, self.version().revision)
     }
 }
 

@@ -12,8 +12,9 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::directive::{Directive, DirectiveId, Headcount, SealedDirective, Subject};
+use crate::directive::{Directive, Headcount, SealedDirective, Subject};
 use crate::kept::{SavedState, Series};
+use crate::manifest::SealedManifest;
 use crate::schedule::{Mark, SealedBundle};
 use crate::write::{Delivery, Sending};
 use crate::{Assignment, Contact, DeviceName, KeyId, NodeId, Revision, Signatures, SiteId, Slice};
@@ -45,21 +46,20 @@ pub struct Permit {
 pub enum Standing {
     /// It is in no slice. The permit's revision is then that of the whole plan.
     Unassigned,
+    /// On a grid that has had no override and no schedule.
     Assigned,
-    /// It is assigned, and these pieces of overrides are in force for it.
-    Directed(Vec<DirectiveId>),
-    /// The same, on a grid that has schedules. This is its booklet.
-    Scheduled(Vec<DirectiveId>, Mark),
+    Under(InForce),
 }
 
-impl Standing {
-    pub fn of(is_assigned: bool, directives: Vec<DirectiveId>) -> Standing {
-        match is_assigned {
-            false => Standing::Unassigned,
-            true if directives.is_empty() => Standing::Assigned,
-            true => Standing::Directed(directives),
-        }
-    }
+/// What is in force for one gateway besides its slice. Keepers can say this before they have compiled the plan.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InForce {
+    /// No [manifest](crate::manifest) that was made by then has a higher one.
+    pub number: u64,
+    /// A [digest](Directive::digest_of) of the names of its pieces of overrides.
+    pub overrides: u64,
+    /// `None` on a grid that has had no schedule.
+    pub booklet: Option<Mark>,
 }
 
 impl Permit {
@@ -67,12 +67,8 @@ impl Permit {
         self.standing != Standing::Unassigned
     }
 
-    pub fn directives(&self) -> &[DirectiveId] {
-        if let Standing::Directed(all) | Standing::Scheduled(all, _) = &self.standing { all } else { &[] }
-    }
-
-    pub fn booklet(&self) -> Option<Mark> {
-        if let Standing::Scheduled(_, booklet) = self.standing { Some(booklet) } else { None }
+    pub fn in_force(&self) -> InForce {
+        if let Standing::Under(in_force) = self.standing { in_force } else { InForce::default() }
     }
 }
 
@@ -249,8 +245,12 @@ pub enum ForGateways {
     Led(u64, Handover),
     /// Any keeper may send these...
     Directives(Vec<SealedDirective>),
+    /// ...and these, which each take the place of the last for their sites...
+    Manifests(Vec<SealedManifest>),
     /// ...and begin this.
     Headcount(Headcount),
+    /// The ledger has these lifts, which the board has told of.
+    Lifted(Vec<Subject>),
     /// An unsaved stop whose time has run out. It is dropped, unless some other node has it.
     Recall(Subject),
     /// Each takes the place of the last that this keeper gave for its site. A site that has gone has `None`.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hash_tree::Hash;
 use crate::kept::Drops;
+use crate::manifest::{AttachedManifest, Manifest, SealedManifest};
 use crate::{
     AnyRevocation, Assignments, Contact, DroppedByGateway, Memory, NodeId, OperatorRevocation, Part, Revision,
     SignedRevocation, SiteId, Unread,
@@ -61,6 +62,8 @@ pub struct SealedSlice {
     pub assignments: Hash,
     /// A signature over all the rest, with what is needed to check it.
     pub seal: Arc<[u8]>,
+    /// It has a seal of its own. A slice never goes without, so that a change which has begun needs no keeper.
+    pub manifest: Option<AttachedManifest>,
 }
 
 impl Slice {
@@ -71,11 +74,14 @@ impl Slice {
         home.map_or("of a revoked controller".into(), |home| home.name.to_string())
     }
 
-    pub fn seal(&self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
-        self.seal_with(&[], sign)
+    /// With the manifest that it would have on a grid with no overrides and no schedules.
+    pub fn seal(&self, sign: impl Fn(&[u8]) -> Vec<u8>) -> SealedSlice {
+        let sealed = self.seal_with(&[], &sign);
+        let manifest = Manifest::bare(self.label.site, self.label.revision, &sealed.gateways);
+        sealed.with_manifest(&manifest.seal(sign))
     }
 
-    /// The `operators` are read only by [`SealedSlice::revocations`].
+    /// It has no manifest yet. The `operators` are read only by [`SealedSlice::revocations`].
     pub fn seal_with(&self, operators: &[&OperatorRevocation], sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
         let plain =
             if operators.is_empty() { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, operators)) };
@@ -86,6 +92,7 @@ impl Slice {
             body: miniz_oxide::deflate::compress_to_vec(&plain, COMPRESSION_LEVEL).into(),
             assignments: assignments.root(),
             seal: Arc::default(),
+            manifest: None,
         };
         SealedSlice { seal: sign(&unsealed.text()).into(), ..unsealed }
     }
@@ -102,6 +109,16 @@ impl SealedSlice {
         // Deflating never makes anything 1,100 times smaller, so most need not be opened to know that they will fit.
         let size = self.body.len();
         size <= SealedSlice::LONGEST_BODY && (size < LARGEST_SLICE / 1_100 || self.open().is_some())
+    }
+
+    pub fn with_manifest(self, manifest: &SealedManifest) -> SealedSlice {
+        SealedSlice { manifest: Some(manifest.attach(&self.seal)), ..self }
+    }
+
+    /// `None` if it has none, or another slice's.
+    pub fn manifest(&self) -> Option<SealedManifest> {
+        let (sealed, label) = (self.manifest.as_ref()?.detach(&self.seal), &self.label);
+        (sealed.manifest.site == label.site && sealed.manifest.slices.contains(&label.revision)).then_some(sealed)
     }
 
     /// What the seal is a signature of.

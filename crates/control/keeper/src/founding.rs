@@ -228,8 +228,12 @@ impl Keeper {
 
     /// Whether the ledger is sure to last. What a disk holds may not, nor may what an era begins with.
     pub(crate) fn is_committed(&self) -> bool {
-        let ledger = self.ledger();
-        ledger.confirmed == ledger.revision || (self.outside.is_none() && ledger.tip.term > FOUNDING_TERM)
+        self.ledger().confirmed == self.ledger().revision || self.has_a_committed_log()
+    }
+
+    /// The same, for the entries that bring no revision too.
+    pub(crate) fn has_a_committed_log(&self) -> bool {
+        self.outside.is_none() && self.ledger().tip.term > FOUNDING_TERM
     }
 
     fn found(&mut self) {

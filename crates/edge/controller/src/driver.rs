@@ -3,8 +3,10 @@
 use std::net::SocketAddr;
 
 use poletop_plan::directive::FromTheField;
+use poletop_plan::manifest::CheckedManifest;
 use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, Memory, NodeId, SealedSlice, Signatures, SiteId};
+use poletop_protocol::directives::Held;
 use poletop_protocol::link::{self, Datagram, Security};
 
 use crate::inspect::Letter;
@@ -36,6 +38,14 @@ pub struct Stored {
     pub slices: Vec<SealedSlice>,
     /// As in [`Action::StoreShelf`].
     pub shelf: Vec<Parcel>,
+    pub directives: StoredDirectives,
+}
+
+/// The overrides and the manifests of the sites that a controller keeps.
+#[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+pub struct StoredDirectives {
+    pub pieces: Vec<Held>,
+    pub manifests: Vec<CheckedManifest>,
 }
 
 #[derive(Debug)]
@@ -78,6 +88,8 @@ pub enum Action {
     /// Older slices that may have the last copy of a revocation, in place of the last such list. No later `Store` or `Forget`
     /// may take effect unless this has.
     StoreEvidence(Vec<SealedSlice>),
+    /// In place of the last. Nothing waits for it, and it may fail.
+    StoreDirectives(StoredDirectives),
     /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
     PermitRequests {
         relay: NodeId,

@@ -133,10 +133,12 @@ impl Controller {
             ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
             ForGateways::RollCall { relay, gateways } => links.send(relay, Message::Summons(gateways)),
             ForGateways::Led(question, handover) => {
-                self.carrier.returning.hear_the_leader(question, handover, &self.stock, &self.out)
+                self.carrier.hear_the_leader(question, handover, &self.stock, &self.out)
             }
             ForGateways::Directives(all) => self.carrier.spread(all, &*self.check_seal, &self.out),
-            ForGateways::Recall(stop) => self.carrier.recall(stop, self.out.now),
+            ForGateways::Manifests(all) => self.carrier.spread_manifests(all, &*self.check_seal, &self.out),
+            ForGateways::Lifted(subjects) => self.carrier.note_lifts(&subjects),
+            ForGateways::Recall(stop) => self.carrier.recall(stop),
             ForGateways::Bundles(all) => self.courier.publish(all, &self.stock, &self.out),
             ForGateways::Headcount(headcount) => self.carrier.begin_headcount(headcount, &self.stock, &self.out),
             ForGateways::Summons(holders) => {

@@ -1,8 +1,7 @@
 //! Who may say what to a controller. A node with a good certificate says what it may not, and then a rightful one says it.
 
-mod lifts;
+mod manifests;
 mod memory;
-mod overtaking;
 
 use std::net::{Ipv4Addr, SocketAddr};
 
@@ -79,11 +78,15 @@ fn address(port: usize) -> SocketAddr {
 }
 
 fn start(id: NodeId, stored: SealedSlice) -> Controller {
+    start_with(id, Stored { slices: vec![stored], ..Default::default() })
+}
+
+fn start_with(id: NodeId, stored: Stored) -> Controller {
     let (contacts, keepers, trace) = Default::default();
     let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
     let config =
         Config { id, boot: 7, contacts, keepers, trace, check_seal, security, memory: poletop_plan::Memory::UNLIMITED };
-    Controller::new(Instant(0), config, Stored { slices: vec![stored], ..Default::default() })
+    Controller::new(Instant(0), config, stored)
 }
 
 impl Victim {

@@ -1,4 +1,4 @@
-//! The data folder: a file for each site's newest slice, one for the pending slices and the spares, and one for older
+//! The data folder: a file for each site's newest slice, one for the pending slices and the spares, one for overrides and manifests, and one for older
 //! slices that are evidence of a revocation. They are written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use poletop_controller::{Parcel, Stored};
+use poletop_controller::{Parcel, Stored, StoredDirectives};
 use poletop_plan::{SealedSlice, SiteId};
 
 use crate::stored;
@@ -20,6 +20,7 @@ use crate::stored;
 const SLICE_FORMAT: &[u8] = b"poletop slice 7\n";
 const SHELF: &str = "slices/shelf";
 const EVIDENCE: &str = "slices/evidence";
+const DIRECTIVES: &str = "slices/overrides";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -61,6 +62,7 @@ enum Change {
     Forget(SiteId),
     StoreShelf(u64, Vec<Parcel>),
     StoreEvidence(Vec<SealedSlice>),
+    StoreDirectives(StoredDirectives),
 }
 
 /// The file that a change is to.
@@ -68,6 +70,7 @@ enum Change {
 enum Target {
     Evidence,
     Shelf,
+    Directives,
     Site(SiteId),
 }
 
@@ -76,6 +79,7 @@ impl Change {
         match self {
             Change::Store(slice) => Target::Site(slice.label.site),
             Change::Forget(site) => Target::Site(*site),
+            Change::StoreDirectives(_) => Target::Directives,
             Change::StoreShelf(..) => Target::Shelf,
             Change::StoreEvidence(_) => Target::Evidence,
         }
@@ -86,6 +90,7 @@ impl Change {
             Change::Store(slice) => stored::replace(&path(data, slice.label.site), SLICE_FORMAT, slice),
             Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
             Change::Forget(_) => Ok(()),
+            Change::StoreDirectives(all) => stored::commit(&data.join(DIRECTIVES), SLICE_FORMAT, all),
             Change::StoreShelf(_, parcels) => stored::commit(&data.join(SHELF), SLICE_FORMAT, parcels),
             Change::StoreEvidence(slices) => stored::commit(&data.join(EVIDENCE), SLICE_FORMAT, slices),
         }
@@ -98,12 +103,13 @@ impl Disk {
         let lock = stored::lock(data, "controller")?;
         let (mut slices, shelf) = (load(data), stored::read(&data.join(SHELF), SLICE_FORMAT).unwrap_or_default());
         let evidence = data.join(EVIDENCE);
+        let directives = stored::read(&data.join(DIRECTIVES), SLICE_FORMAT).unwrap_or_default();
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data, wake))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
         slices.extend(stored::read::<Vec<_>>(&evidence, SLICE_FORMAT).unwrap_or_default());
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, shelf }))
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, shelf, directives }))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
@@ -111,6 +117,10 @@ impl Disk {
         let is_first = self.filed.insert(site);
         let wait = if is_first || site == self.own { Duration::ZERO } else { rand::random_range(LEISURE) };
         self.queue(Change::Store(slice), wait);
+    }
+
+    pub fn store_directives(&self, all: StoredDirectives) {
+        self.queue(Change::StoreDirectives(all), Duration::ZERO);
     }
 
     pub fn store_shelf(&self, edition: u64, parcels: Vec<Parcel>) {
@@ -225,7 +235,14 @@ mod tests {
     fn slice(site: u64, revision: u64) -> SealedSlice {
         let site = NodeId(site).home_site();
         let label = Label { site, revision: Revision(revision), hosts: vec![site.home()], depots: Vec::new() };
-        SealedSlice { label, gateways: [].into(), assignments: [0; 32], body: [1, 2, 3].into(), seal: [4].into() }
+        SealedSlice {
+            label,
+            gateways: [].into(),
+            assignments: [0; 32],
+            body: [1, 2, 3].into(),
+            seal: [4].into(),
+            manifest: None,
+        }
     }
 
     /// As the home of site 1.

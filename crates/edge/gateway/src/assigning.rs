@@ -46,6 +46,12 @@ impl Gateway {
         };
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
+            let manifest = sealed.manifest().and_then(|it| self.check_manifest(it, &assignment));
+            if manifest.is_none() && !sealed.is_of_an_earlier_release() {
+                return self.out.counters.forged += 1;
+            }
+            self.overrides.holdings.note_assignment(assignment.site, assignment.revision);
+            manifest.into_iter().for_each(|manifest| self.overrides.holdings.hear(manifest));
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
             self.leave_atoms();
             self.take_up(assignment, ages);
@@ -167,15 +173,13 @@ impl Gateway {
         }
         self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
-        self.overrides.note_assignment();
+        self.overrides.note_assignment(&assignment);
         // Within a generation, revisions leap only after a loss or a restore.
         let leap_of = |it: Revision| it.max(Revision::first_of(assignment.revision.generation())).last_before_a_leap();
         if self.assignment.as_ref().is_some_and(|old| leap_of(old.revision) < assignment.revision) {
             self.showings.begin();
         }
-        if self.devices.outputs.clearance.note_assignment(&assignment) {
-            self.leaves.iter_mut().for_each(Leaf::serve_again);
-        }
+        self.devices.outputs.clearance.note_site(assignment.site);
         self.booklet.is_needed = self.devices.timetables.are_read();
         if assignment.duties.is_empty() {
             self.booklet.note_idleness();

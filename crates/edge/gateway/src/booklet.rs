@@ -2,13 +2,13 @@
 //!
 //! The disk may be old, and a device may have only just come. So a permit names the booklet, and so does a host that has
 //! a newer one. No output enters service, or returns to it, on readings from before the gateway had that. Nor does a leaf begin
-//! to send rows that may have been replaced. Rows also wait for any change to the site that was saved before them.
+//! to send rows that may have been replaced. New rows are followed only once a manifest that names them is in force.
 
 use std::time::Duration;
 
 use poletop_plan::permit::Permit;
 use poletop_plan::schedule::{Booklet, Edition, Mark, ScheduleTalk, SealedBooklet};
-use poletop_plan::{KeyId, NodeId, Revision};
+use poletop_plan::{KeyId, NodeId};
 use poletop_protocol::Message;
 use poletop_protocol::timing::LEASE;
 
@@ -33,8 +33,10 @@ pub struct Fetching {
     /// When the timetables last changed.
     since: Instant,
     asked: Option<(NodeId, Instant)>,
-    /// The first that has come ahead of its assignment. If later ones replaced it, a stream of changes could keep them all out.
-    early: Option<Opened>,
+    /// The digest of the bundle that its rows came from.
+    bundle: u64,
+    /// The first that no manifest in force names, and the latest. With only that, a stream of saves could keep them all out.
+    early: Vec<Opened>,
     /// What the latest permit named, if the grid has schedules, and when it came. `None` until one has come that knew the
     /// gateway to have work.
     named: Option<(Option<Mark>, Instant)>,
@@ -46,8 +48,10 @@ pub struct Fetching {
 
 struct Opened {
     from: NodeId,
-    edition: Edition,
-    after: Revision,
+    came: Instant,
+    /// The first question that the gateway has asked about it.
+    question: Option<u64>,
+    bundle: Mark,
     booklet: Booklet,
     sealer: KeyId,
 }
@@ -61,7 +65,8 @@ impl Default for Fetching {
             next_word: Instant::LONG_AGO,
             since: Instant::LONG_AGO,
             asked: None,
-            early: None,
+            bundle: 0,
+            early: Vec::new(),
             named: None,
             owed: None,
             is_needed: false,
@@ -71,7 +76,21 @@ impl Default for Fetching {
 
 impl Fetching {
     pub fn note_permit(&mut self, permit: &Permit, now: Instant) {
-        self.named = permit.is_assigned().then_some((permit.booklet(), now));
+        self.named = permit.is_assigned().then_some((permit.in_force().booklet, now));
+    }
+
+    /// Whether it has the rows of this bundle, or later ones that the keepers have lost, or has no use for any.
+    pub fn can_follow(&self, bundle: Mark) -> bool {
+        let is_early = |it: &Opened| it.bundle.digest == bundle.digest;
+        !self.is_needed
+            || self.bundle == bundle.digest
+            || self.held.edition >= bundle.edition
+            || self.early.iter().any(is_early)
+    }
+
+    /// The least that an answer lasts if it rests on the present rows.
+    pub fn fresh_from(&self) -> Instant {
+        if self.is_needed { self.since + LEASE } else { Instant::LONG_AGO }
     }
 
     /// No booklet is cut for a gateway that has no work.
@@ -121,7 +140,7 @@ impl Gateway {
             self.devices.timetables.replace(booklet.entries(), edition.save.div_ceil(1_000) as i64);
             self.booklet.since = self.out.now;
         }
-        self.booklet.held = Mark { edition, digest };
+        (self.booklet.held, self.booklet.bundle) = (Mark { edition, digest }, self.out.disk.saved().bundle);
         (self.booklet.sealed_digest, self.booklet.save) = (provenance.sealed_digest, provenance.save);
     }
 
@@ -158,9 +177,9 @@ impl Gateway {
         if !self.out.links.may_show_a_seal(from) {
             return;
         }
-        let (me, edition, after, own) = (NodeId::of(&self.out.name), sealed.edition, sealed.after, self.saved_rows());
+        let (me, own) = (NodeId::of(&self.out.name), self.saved_rows());
         let known = own.as_ref().map(|own| &own.booklet);
-        let Some((booklet, sealer)) = sealed.open(me, known, (&*self.signatures, &self.revocations)) else {
+        let Some((booklet, bundle, sealer)) = sealed.open(me, known, (&*self.signatures, &self.revocations)) else {
             // It may only follow a revocation that the gateway has yet to hear of. The host offers it again.
             return self.out.links.note_forgery(from);
         };
@@ -169,28 +188,53 @@ impl Gateway {
             self.out.counters.malformed += 1;
             return self.out.links.note_forgery(from);
         }
-        let opened = Opened { from, edition, after, booklet, sealer };
-        if after <= self.assigned() {
-            self.take_booklet(opened);
-        } else {
-            self.booklet.early.get_or_insert(opened);
+        let early = &mut self.booklet.early;
+        if early.iter().all(|it| it.bundle != bundle) {
+            early.truncate(1);
+            early.push(Opened { from, came: self.out.now, question: None, bundle, booklet, sealer });
+            self.overrides.note_a_part();
         }
     }
 
-    fn assigned(&self) -> Revision {
-        self.assignment.as_ref().map_or(Revision(0), |own| own.revision)
+    /// Takes up the rows that the manifest in force names, if they have come.
+    pub(crate) fn follow_the_manifests_rows(&mut self) {
+        let named = self.overrides.holdings.in_force().and_then(|it| it.bundle).map(|bundle| bundle.digest);
+        if let Some(place) = self.booklet.early.iter().rposition(|it| Some(it.bundle.digest) == named) {
+            let due = self.booklet.early.remove(place);
+            self.take_booklet(due);
+        }
     }
 
-    fn take_booklet(&mut self, Opened { from, edition, after, booklet, sealer }: Opened) {
-        let digest = booklet.digest(NodeId::of(&self.out.name));
+    /// Hosts may have the rows of a save that the keepers have lost, and no others. The leader's word tells those from early ones.
+    fn ask_about_unnamed_rows(&mut self) {
+        let (holdings, clearance) = (&self.overrides.holdings, &mut self.devices.outputs.clearance);
+        let Some((latest, newest)) = self.booklet.early.last_mut().zip(holdings.current().last()) else { return };
+        let is_later =
+            newest.bundle.is_none_or(|it| it.edition < latest.bundle.edition && it.digest != latest.bundle.digest);
+        if !is_later || !self.out.has_come(latest.came + TURN) {
+            return;
+        }
+        let (question, (replied, vouched)) =
+            (*latest.question.get_or_insert_with(|| clearance.question()), clearance.vouched);
+        if replied < question {
+            clearance.has_met(question, latest.from, self.out.now + LEASE);
+        } else if let Some(lost) = self.booklet.early.pop_if(|_| vouched <= newest.version()) {
+            self.take_booklet(lost);
+            self.overrides.note_a_part();
+            self.out.wake_by(self.out.now);
+        }
+    }
+
+    fn take_booklet(&mut self, Opened { from, bundle, booklet, sealer, .. }: Opened) {
+        let (digest, edition) = (booklet.digest(NodeId::of(&self.out.name)), bundle.edition);
         if digest != self.booklet.held.digest {
-            self.devices.outputs.saves.rows_follow = after;
+            self.devices.outputs.saves.rows_follow = self.overrides.holdings.whole_up_to();
         }
         let mut rows = Rows::as_sealed(edition, booklet, Some(sealer), digest);
         if let Some(own) = self.saved_rows() {
             rows = own.followed_by(rows, &self.revocations);
         }
-        self.out.disk.change(|saved| saved.booklet = Some(rows.for_disk()));
+        self.out.disk.change(|saved| (saved.booklet, saved.bundle) = (Some(rows.for_disk()), bundle.digest));
         self.open_the_saved_booklet();
         self.booklet.asked = None;
         for host in Vec::from_iter(self.hosts.ids().filter(|&host| host != from).chain([from])) {
@@ -204,11 +248,9 @@ impl Gateway {
 
     /// Call it before anything is read.
     pub(crate) fn advance_schedules(&mut self) {
-        let (assigned, Fetching { early, held, .. }) = (self.assigned(), &mut self.booklet);
-        early.take_if(|it| it.edition <= held.edition || self.revocations.bars(it.sealer));
-        if let Some(due) = early.take_if(|it| it.after <= assigned) {
-            self.take_booklet(due);
-        }
+        let Fetching { early, held, .. } = &mut self.booklet;
+        early.retain(|it| it.bundle.edition > held.edition && !self.revocations.bars(it.sealer));
+        self.ask_about_unnamed_rows();
         let Gateway { booklet, devices, leaves, hosts, out, .. } = self;
         if booklet.is_of_a_lost_save() && out.has_come(booklet.next_word) {
             booklet.next_word = out.now + WORD_GAP;

@@ -1,13 +1,15 @@
 //! After a long lapse, the hosts that answer again may have missed a change too. So before an output or a state returns to
-//! service, or a lift is obeyed, the gateway asks what has been saved, and waits until it has that.
+//! service, the gateway asks which manifest is the newest, and waits until that is in force.
 //!
-//! Only the leader can say. Control must outlast the keepers, so an output that can get no word at all returns in the end. A lift waits while no keeper is in reach.
+//! Only the leader can say. Control must outlast the keepers, so a leased output that can get no word at all returns in the
+//! end. A `hold` command cannot be taken back, and may close a switch that was tagged meanwhile. So that waits however long.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_plan::{Assignment, Contact, NodeId, Revision, SiteId};
-use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions};
+use poletop_plan::manifest::{Summary, Version};
+use poletop_plan::{Assignment, Contact, NodeId, SiteId};
+use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions, Rows};
 use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
@@ -18,14 +20,11 @@ use crate::outside::Outside;
 pub const LONG_LAPSE: Duration = Duration::from_millis(700);
 /// An area whose hosts have answered for this long, and have reached no leader, is an island. It runs by what it has, as it would
 /// if it had never lapsed. That is time for several elections.
-const ISLAND: Duration = Duration::from_secs(15);
+pub const ISLAND: Duration = Duration::from_secs(15);
 /// The same, if they have reached no depot or keeper either. That is time to call each.
-/// A `hold` command cannot be taken back, so it waits as above.
 const FORSAKEN: Duration = Duration::from_secs(2);
 /// A state misses whatever happens while it waits, such as a trip. So it waits no longer, whatever is said.
 const FOR_A_STATE: Duration = Duration::from_secs(2);
-/// Followers pass on all that the leader does, and cannot say when they have. A lift gives them this long.
-const BY_WAY_OF_FOLLOWERS: Duration = Duration::from_secs(8);
 /// After each so many repeats of a question, they are further apart.
 const QUICK_REPEATS: u32 = 4;
 
@@ -37,19 +36,19 @@ pub struct Clearance {
     /// Since the last that was met.
     repeats: u32,
     asked: BTreeSet<NodeId>,
-    /// The latest question whose reply the assignment has met.
+    /// Of the manifest in force.
+    has: Summary,
+    /// The latest question that has had a reply for its site, with the leader's manifest.
+    pub vouched: (u64, Version),
+    /// The latest question whose reply that has met.
     met: u64,
     /// The first reply that it has yet to meet. It is kept beside later ones, or a stream of changes could keep the gateway out.
-    unmet: Option<(u64, SiteId, Revision)>,
-    /// The latest whose reply covered its own schedules.
-    whole: u64,
-    /// The latest question whose reply said when other gateways' rows had [settled](CatchingUp::rows_settled), with that time.
+    unmet: Option<(u64, SiteId, Summary)>,
+    /// The latest question whose reply said when other gateways' rows had settled, with that time.
     rows_settled: Option<(u64, Instant)>,
     /// When it last heard [`CatchingUp::Wait`], and any word at all.
     put_off: Option<Instant>,
     heard: Option<Instant>,
-    /// When the present run of [`CatchingUp::OnlyFollowers`] began, and its latest.
-    followers: Option<(Instant, Instant)>,
     /// Whether the last question has had a reply that would not do.
     is_spent: bool,
 }
@@ -80,8 +79,8 @@ pub struct Return {
 /// A wait for other gateways to take the rows that were saved before a question.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OthersRows {
-    /// Since when this gateway's host is known to have had them.
-    at_the_host: Option<Instant>,
+    /// Since when this gateway has had its own.
+    since: Option<Instant>,
     settled: Option<Instant>,
 }
 
@@ -121,12 +120,12 @@ impl Clearance {
     ) -> bool {
         let settled = self.rows_settled.filter(|&(latest, _)| question <= latest);
         wait.settled = wait.settled.or(settled.map(|(_, at)| at));
-        wait.at_the_host = wait.at_the_host.or((question <= self.whole).then_some(now));
+        let since = *wait.since.get_or_insert(now);
         if wait.settled.is_none() {
             self.go_on_asking(host, until);
         }
         // Else a stream of saves could keep it waiting for ever.
-        wait.settled.is_some_and(|at| at + LEASE <= expires) || wait.at_the_host.is_some_and(|at| at + ISLAND <= now)
+        wait.settled.is_some_and(|at| at + LEASE <= expires) || since + ISLAND <= now
     }
 
     fn go_on_asking(&mut self, host: NodeId, until: Instant) {
@@ -148,12 +147,9 @@ impl Clearance {
             is_cleared: false,
         });
         (wait.latest, wait.until) = (now, wait.until.max(until));
-        let patience = match kind {
-            Returner::Hold => ISLAND,
-            Returner::Leased if self.heard >= Some(wait.since) => ISLAND,
-            _ => FORSAKEN,
-        };
+        let patience = if kind == Returner::Leased && self.heard >= Some(wait.since) { ISLAND } else { FORSAKEN };
         let is_an_island = match kind {
+            Returner::Hold => false,
             Returner::State => wait.since + FOR_A_STATE <= now,
             _ => wait.since + FORSAKEN <= now && self.time_with_no_leader(wait) >= patience,
         };
@@ -174,70 +170,46 @@ impl Clearance {
         }
     }
 
-    /// Whether keepers that do not lead have been in reach for long, of the time since then.
-    pub fn has_long_had_followers(&self, since: Instant) -> bool {
-        self.followers.is_some_and(|(first, last)| first.max(since) + BY_WAY_OF_FOLLOWERS <= last)
-    }
-
     /// Returns true if some wait may have ended.
     pub fn hear(&mut self, from: NodeId, talk: CatchingUp, own: Option<&Assignment>, now: Instant) -> bool {
         if !self.asked.contains(&from) {
             return false;
         }
         self.heard = Some(now);
-        let reads_a_schedule =
-            || own.iter().flat_map(|own| &own.duties).any(|duty| duty.inputs.iter().any(|it| it.is_scheduled));
-        let (is_on_its_way, settled) = (matches!(talk, CatchingUp::ReplyButForSchedules(..)), talk.rows_settled(now));
         match talk {
-            CatchingUp::Wait => (self.put_off, self.followers) = (Some(now), None),
-            CatchingUp::OnlyFollowers => {
-                let run = self.followers.filter(|&(_, last)| now < last + LEASE + LONG_LAPSE);
-                self.followers = Some((run.map_or(now, |(first, _)| first), now));
-            }
-            CatchingUp::Reply(question, saved)
-            | CatchingUp::ReplyButForSchedules(question, saved)
-            | CatchingUp::ReplyAsRowsSpread(question, saved, _)
-                if self.met < question && self.questions.was_asked(question) =>
-            {
-                self.whole = self.whole.max(if is_on_its_way { 0 } else { question });
-                self.rows_settled = self.rows_settled.max(settled.map(|at| (question, at)));
-                (self.is_spent, self.put_off) =
-                    (self.is_spent || settled.is_none(), is_on_its_way.then_some(now).or(self.put_off));
-                if is_on_its_way && reads_a_schedule() {
-                    return self.fall_short(now);
-                }
+            CatchingUp::Wait => self.put_off = Some(now),
+            CatchingUp::Reply(question, saved, rows) if self.met < question && self.questions.was_asked(question) => {
+                self.rows_settled = self.rows_settled.max(rows.settled(now).map(|at| (question, at)));
+                self.is_spent |= rows == Rows::Spreading;
                 let Some((saved, own)) = saved.zip(own.filter(|own| !own.duties.is_empty())) else {
                     return self.meet(question);
                 };
                 // A controller that no longer has the gateway's site cannot speak for it.
-                match saved.iter().find(|&&(site, _)| site == own.site) {
-                    Some(&(_, revision)) if revision <= own.revision => return self.meet(question),
-                    Some(&(site, revision)) => {
-                        self.unmet.get_or_insert((question, site, revision));
-                        return self.fall_short(now);
-                    }
-                    None => {}
+                let Some(&(site, theirs)) = saved.iter().find(|&&(site, _)| site == own.site) else { return false };
+                self.vouched = self.vouched.max((question, theirs.version));
+                if self.has.is_as_current_as(theirs) {
+                    return self.meet(question);
                 }
+                self.unmet.get_or_insert((question, site, theirs));
+                (self.is_spent, self.put_off) = (true, Some(now));
             }
             _ => {}
         }
         false
     }
 
-    /// The same. What was said of another site says nothing of this one.
-    pub fn note_assignment(&mut self, new: &Assignment) -> bool {
-        let is_over = |&mut (_, site, revision): &mut _| site != new.site || revision <= new.revision;
-        match self.unmet.take_if(is_over) {
-            Some((question, site, _)) if site == new.site => return self.meet(question),
-            Some(_) => _ = self.question(),
-            None => {}
-        }
-        false
+    /// The same.
+    pub fn note_manifest(&mut self, in_force: Option<Summary>) -> bool {
+        self.has = in_force.unwrap_or_default();
+        let met = self.unmet.take_if(|&mut (.., theirs)| self.has.is_as_current_as(theirs));
+        met.is_some_and(|(question, ..)| self.meet(question))
     }
 
-    fn fall_short(&mut self, now: Instant) -> bool {
-        (self.is_spent, self.put_off, self.followers) = (true, Some(now), None);
-        false
+    /// What was said of another site says nothing of this one.
+    pub fn note_site(&mut self, own: SiteId) {
+        if self.unmet.take_if(|&mut (_, site, _)| site != own).is_some() {
+            self.question();
+        }
     }
 
     fn meet(&mut self, question: u64) -> bool {

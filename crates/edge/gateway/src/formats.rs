@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use poletop_earlier::{gateway as old, whole};
-use poletop_plan::directive::{Content, Directive, SealedDirective};
+use poletop_plan::directive::{Directive, SealedDirective};
 use poletop_plan::earlier::{
     all, command, device, key, number, operator_revocation, piece, revocation, state, subject,
 };
+use poletop_plan::manifest::Manifests;
 use poletop_plan::schedule::{Booklet, Edition};
 use poletop_plan::{Revision, SealedAssignment};
 use poletop_protocol::directives::Held;
@@ -47,8 +48,10 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         devices: old.devices.into_iter().map(device).collect(),
         owed: all(old.owed, debt)?,
         commands: all(old.commands, command)?,
-        directives: all(old.directives, directive)?,
+        directives: all(Vec::from_iter(old.directives.into_iter().filter(|it| it.piece.is_some())), directive)?,
+        manifests: Manifests::default(),
         booklet: old.schedules.map(booklet),
+        bundle: 0,
         ended_timers: Default::default(),
         silent: old.silent.into_iter().collect(),
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
@@ -60,12 +63,10 @@ fn debt(old: old::Owed) -> Option<Owed> {
     Some(Owed { device: device(old.device), name, revision, failsafe: number(old.failsafe)? })
 }
 
+/// Any other was a lift, which had already ended its pieces. These have no positions, so the keepers will lift them by name.
 fn directive(old: old::Directive) -> Option<Held> {
-    let content = match old.piece {
-        Some(old) => Content::Override(piece(old)?.into()),
-        None => Content::Lift,
-    };
-    let directive = Directive { subject: subject(old.subject), generation: old.generation, content };
+    let piece = piece(old.piece?)?.into();
+    let directive = Directive { subject: subject(old.subject), generation: old.generation, saved: None, piece };
     Some(Held { sealed: SealedDirective::as_stored(directive, old.seal), sealer: key(old.sealer) })
 }
 

@@ -11,7 +11,7 @@ use poletop_protocol::Remote;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
-    DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LONGEST_REST, LOST_SAVE, Obeyed, OutputReport, Query,
+    DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LACKS_A_PART, LONGEST_REST, LOST_SAVE, Obeyed, OutputReport, Query,
     REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind, Written,
 };
 use poletop_protocol::timing::SLOW_READING_LIFE;
@@ -119,6 +119,10 @@ impl Gateway {
         }
         for device in self.devices.timetables.devices().take_while(|_| self.booklet.is_of_a_lost_save()) {
             troubles.entry(device.clone()).or_insert(Trouble { why: LOST_SAVE.into(), kind: TroubleKind::Unread });
+        }
+        let assigned = self.devices.outputs.ports().iter().filter(|port| port.is_leased() || port.is_hold());
+        for port in assigned.take_while(|_| self.overrides.has_long_lacked_a_part(self.out.now)) {
+            troubles.insert(port.device.clone(), Trouble { why: LACKS_A_PART.into(), kind: TroubleKind::Unread });
         }
         let need_the_time = self.devices.timetables.devices().chain(self.devices.sensors.readers_of_the_clock());
         for device in need_the_time.take_while(|_| self.devices.sensors.calendar.is_none()) {

@@ -1,8 +1,7 @@
-//! Keeps the gateway's overrides, on its disk too, and tells each output what they allow.
+//! Keeps the gateway's overrides and manifests, on its disk too, and tells each output what they allow.
 //!
-//! Only a sealed lift ends one. The disk may be old, so a permit lists the pieces that are in force, and no output
-//! enters service until the gateway has them. A lift waits until the gateway has caught up, and its outputs have left each plan
-//! and schedule that was replaced before it.
+//! `holdings` says what each piece does. The disk may be old, so a permit says which overrides are in force, and no output enters
+//! service until the manifest in force agrees.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,111 +9,135 @@ use std::time::Duration;
 
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Subject};
 use poletop_plan::evidence::{Evidence, Standing};
+use poletop_plan::manifest::{CheckedManifest, SealedManifest};
 use poletop_plan::overrides::{Allowed, Override, Piece};
-use poletop_plan::permit::Inventory;
-use poletop_plan::{Contact, DeviceName, NodeId, Revision, Revocations};
+use poletop_plan::permit::{InForce, Inventory};
+use poletop_plan::schedule::Mark;
+use poletop_plan::{Assignment, DeviceName, NodeId, Revocations};
 use poletop_protocol::Message;
-use poletop_protocol::directives::{DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, TURN, ask_for_lifts};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::directives::catching_up::LONGEST_ASKING_GAP;
+use poletop_protocol::directives::{Checked, DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, MOST_OFFERED};
 
-use crate::clearance::OthersRows;
+use crate::booklet::Fetching;
+use crate::clearance::ISLAND;
+use crate::holdings::{Effect, Holdings, Parts};
+use crate::lifts::Lifted;
 use crate::outputs::Port;
-use crate::timetables::Currency;
-use crate::{Gateway, Instant};
+use crate::{Gateway, Instant, Saved};
 
-/// Each takes about 500 bytes of the disk, and each older one about 100.
-const SEALED_LIFTS_KEPT: usize = 16;
 /// In one request.
 const MOST_NAMED: usize = 256;
-/// A piece that a permit lists and that has not come after this long may have been lifted since, so another permit is asked for.
+/// What a permit names and has not come after this long may have been replaced since, so another permit is asked for.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-
-/// A lift that is not on the disk. If it is lost, its override is offered to the hosts, and they give it again.
-struct WaitingLift {
-    held: Held,
-    from: NodeId,
-    /// The gateway's first since it came.
-    question: u64,
-    since: Instant,
-    /// That of the assignment which met the reply.
-    after: Option<Revision>,
-    /// The least that an answer lasts if it rests on the rows that the gateway then had. Later saves do not hold the lift back.
-    fresh_from: Option<Instant>,
-    others: OthersRows,
-}
 
 pub struct Overrides {
     directives: Directives,
-    waiting: BTreeMap<Subject, WaitingLift>,
+    pub holdings: Holdings,
+    /// The pieces that bound outputs, each with its terms as far as they apply.
+    applied: Vec<(Subject, Arc<Piece>, Arc<Override>)>,
+    lifted: Vec<Lifted>,
     /// The edition of the disk that has them all.
     edition: u64,
-    /// Those that the latest permit lists, and when it came.
-    listed: Option<(Vec<DirectiveId>, Instant)>,
-    /// The disk's overrides that can only raise an output, and that no permit has listed. The disk may be from before their lifts.
-    /// So from the first permit they bound nothing, until those lifts have had time to come. After that the keepers have lost them.
-    doubted: BTreeSet<Subject>,
-    doubted_until: Option<Instant>,
+    /// What the latest permit found in force, until the gateway has that, and when it came.
+    unmet: Option<(InForce, Instant)>,
     /// The pieces with barred seals that the keepers are being told of, and those that a permit has weighed since the last revocation.
     told: Vec<DirectiveId>,
     weighed: BTreeSet<DirectiveId>,
-    /// A piece that a host has said it lacks, and when. That word has no seal, so it counts only while it is repeated.
-    owed: Option<(DirectiveId, Instant)>,
-    /// Whether the outputs or the hosts may not have been told of them all.
-    has_news: bool,
-    /// Whether that may change any output's bounds. A piece that is only sealed afresh does not, and thousands come together.
-    has_new_bounds: bool,
+    /// When it last asked its hosts for pieces, or began to lack some.
+    asked: Option<Instant>,
+    /// Since when it has known of a newer manifest or slice than the one in force, with none coming into force.
+    lacking_since: Option<Instant>,
+    news: News,
+}
+
+/// What has come since the outputs and the hosts were last told.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum News {
+    None,
+    Parts,
+    /// There may be new ones.
+    Outputs,
+}
+
+struct Has<'a>(&'a Directives, &'a Fetching);
+
+impl Parts for Has<'_> {
+    fn has_piece(&self, name: DirectiveId) -> bool {
+        self.0.named(name).is_some()
+    }
+
+    fn has_rows(&self, bundle: Mark) -> bool {
+        self.1.can_follow(bundle)
+    }
+}
+
+/// `None` if there is none.
+fn upper_bound_of(terms: &Arc<Override>) -> Option<Arc<Override>> {
+    let upper = Allowed { at_least: None, ..terms.allowed };
+    upper.at_most.map(|_| {
+        if upper == terms.allowed { terms.clone() } else { Arc::new(Override { allowed: upper, ..(**terms).clone() }) }
+    })
 }
 
 impl Overrides {
     /// The disk's are not checked again, or a certificate that has expired would lift them.
-    pub fn new(saved: &[Held], now: Instant) -> Overrides {
-        let mut directives = Directives::new(SEALED_LIFTS_KEPT);
-        directives.restore(saved, now);
-        let (waiting, told, weighed) = Default::default();
-        let raising = directives.pieces().filter(|(_, piece)| piece.has_no_upper_bound());
+    pub fn new(me: NodeId, saved: &Saved) -> Overrides {
+        let mut directives = Directives::default();
+        saved.directives.iter().for_each(|held| directives.add(held.clone(), None));
         Overrides {
-            doubted: raising.map(|(id, _)| id.subject).collect(),
-            doubted_until: None,
+            holdings: Holdings::new(me, saved.manifests.clone(), directives.pieces().map(|(id, _)| id.subject)),
             directives,
-            waiting,
+            applied: Vec::new(),
+            lifted: Vec::new(),
             edition: 0,
-            listed: None,
-            told,
-            weighed,
-            owed: None,
-            has_news: true,
-            has_new_bounds: true,
+            unmet: None,
+            told: Vec::new(),
+            weighed: BTreeSet::new(),
+            asked: None,
+            lacking_since: None,
+            news: News::Outputs,
         }
     }
 
-    /// There may be new outputs or hosts, or a sealer may have been revoked.
-    pub fn note_assignment(&mut self) {
-        (self.has_news, self.has_new_bounds) = (true, true);
+    pub fn note_assignment(&mut self, assignment: &Assignment) {
+        self.holdings.note_assignment(assignment.site, assignment.revision);
+        self.note_outputs();
     }
 
-    pub fn note_permit(&mut self, listed: &[DirectiveId], now: Instant) {
-        (self.listed, self.has_news, self.has_new_bounds) = (Some((listed.to_vec(), now)), true, true);
+    pub fn note_outputs(&mut self) {
+        self.news = News::Outputs;
+    }
+
+    pub fn note_a_part(&mut self) {
+        self.news = if self.news == News::None { News::Parts } else { self.news };
+    }
+
+    pub fn note_permit(&mut self, in_force: InForce, now: Instant) {
+        self.unmet = Some((in_force, now));
         self.weighed.extend(self.told.drain(..));
-        listed.iter().for_each(|id| _ = self.doubted.remove(&id.subject));
-        self.doubted_until.get_or_insert(now + PATIENCE);
+        self.note_a_part();
     }
 
     pub fn handle_connected(&mut self, peer: NodeId, now: Instant) {
         self.directives.handle_connected(peer, now);
     }
 
-    fn add(&mut self, held: Held, from: NodeId, now: Instant) {
-        let new = &held.sealed.directive;
-        self.has_new_bounds |= self.directives.pieces_of(new.subject).all(|it| it.content != new.content);
-        self.directives.add(held, Some(from), now);
+    pub fn is_behind_its_permit(&self) -> bool {
+        self.unmet.is_some()
     }
 
-    pub fn lacks_a_listed_piece(&self) -> bool {
-        self.listed.iter().flat_map(|(ids, _)| ids).any(|&id| !self.directives.knows(id))
+    pub fn has_long_lacked_a_part(&self, now: Instant) -> bool {
+        self.lacking_since.is_some_and(|since| since + ISLAND <= now)
     }
 
     fn pieces(&self) -> impl Iterator<Item = (Subject, &Piece)> {
-        self.directives.pieces().filter_map(|(id, directive)| Some((id.subject, &**directive.piece()?)))
+        self.directives.pieces().map(|(id, directive)| (id.subject, &*directive.piece))
+    }
+
+    /// Of the newest manifest for its slice.
+    pub fn lacked_pieces(&self, me: NodeId) -> impl Iterator<Item = DirectiveId> {
+        let named = self.holdings.unfinished().next_back().into_iter().flat_map(move |it| it.pieces_for(me));
+        named.filter(|&name| self.directives.named(name).is_none())
     }
 
     /// For each output of these devices, the overrides with its least `at_most` and its greatest `at_least`.
@@ -141,17 +164,75 @@ impl Overrides {
 
     /// Those that bound one output, each once.
     fn of(&self, port: &Port) -> Vec<&Arc<Override>> {
-        let is_doubted = |subject| self.doubted_until.is_some() && self.doubted.contains(&subject);
-        let its =
-            self.pieces().filter(|&(subject, piece)| piece.bounds(&port.device, &port.name) && !is_doubted(subject));
-        let mut found = Vec::from_iter(its.map(|(subject, piece)| (subject, &piece.of)));
-        found.dedup_by_key(|(subject, _)| *subject);
-        found.into_iter().map(|(_, terms)| terms).collect()
+        let mut found =
+            Vec::from_iter(self.applied.iter().filter(|(_, piece, _)| piece.bounds(&port.device, &port.name)));
+        found.dedup_by_key(|(subject, ..)| *subject);
+        found.into_iter().map(|(.., terms)| terms).collect()
     }
-}
 
-fn is_a_barred_piece(held: &Held, revocations: &Revocations) -> bool {
-    revocations.bars(held.sealer) && held.sealed.directive.piece().is_some()
+    /// Works out what each piece does. An upper bound that has just ended is `lifted`. True if any bounds may have changed.
+    fn apply(&mut self, revocations: &Revocations, fresh_from: Instant) -> bool {
+        let terms_of = |directive: &Directive| match self.holdings.effect(directive, revocations) {
+            Effect::None => None,
+            Effect::UpperBound => upper_bound_of(&directive.piece.of),
+            Effect::BothBounds => Some(directive.piece.of.clone()),
+        };
+        let in_force =
+            self.directives.pieces().filter_map(|(id, it)| Some((id.subject, it.piece.clone(), terms_of(it)?)));
+        let mut applied = Vec::from_iter(in_force);
+        let subjects = BTreeSet::from_iter(applied.iter().map(|&(subject, ..)| subject));
+        self.lifted.retain(|it| !subjects.contains(&it.subject));
+        let known = BTreeSet::from_iter(self.lifted.iter().map(|it| it.subject));
+        for (subject, piece, _) in self.applied.iter().filter(|(it, ..)| !subjects.contains(it) && !known.contains(it))
+        {
+            self.lifted.push(Lifted::new(*subject, piece.clone(), self.holdings.whole_up_to(), fresh_from));
+        }
+        applied.extend(
+            self.lifted.iter().filter_map(|it| Some((it.subject, it.piece.clone(), upper_bound_of(&it.piece.of)?))),
+        );
+        // A piece that is only sealed afresh changes nothing, and thousands come together.
+        applied.sort();
+        applied.dedup();
+        std::mem::replace(&mut self.applied, applied) != self.applied
+    }
+
+    /// Those whose seals no longer count, and that no manifest whose seal does has named.
+    fn doubtful<'a>(&'a self, revocations: &'a Revocations) -> impl Iterator<Item = (DirectiveId, &'a Directive)> {
+        let barred = self.directives.held().filter(|(_, held)| revocations.bars(held.sealer));
+        barred.map(|(id, held)| (id, &held.sealed.directive)).filter(|(_, piece)| {
+            let name = piece.name();
+            !self.holdings.current().any(|it| !revocations.bars(it.sealer) && it.names_the_piece(name))
+        })
+    }
+
+    /// The pieces that are of no more use. A barred one may be genuine, and lost to the keepers. So it stays until a permit has
+    /// weighed it, and the manifest that follows is in force.
+    fn spent(&self, revocations: &Revocations) -> BTreeSet<DirectiveId> {
+        let is_current =
+            self.unmet.is_none() && self.holdings.in_force().is_some_and(|it| !revocations.bars(it.sealer));
+        let rejected =
+            self.doubtful(revocations).map(|(id, _)| id).filter(|id| is_current && self.weighed.contains(id));
+        let is_spent = |Held { sealed, sealer }: &Held| {
+            let old = &sealed.directive;
+            let is_sealed_afresh = |new: &Directive| new.generation > old.generation && new.piece == old.piece;
+            self.holdings.may_drop(old, revocations)
+                || revocations.bars(*sealer) && self.directives.pieces_of(old.subject).any(is_sealed_afresh)
+        };
+        self.directives.held().filter(|(_, held)| is_spent(held)).map(|(id, _)| id).chain(rejected).collect()
+    }
+
+    /// Hosts that have restarted may have lost any of it.
+    fn offer(&mut self, hosts: impl Iterator<Item = NodeId>, revocations: &Revocations, now: Instant) {
+        let manifests = self.holdings.all().filter(|it| it.number > 0 && !revocations.bars(it.sealer));
+        let manifests = BTreeMap::from_iter(manifests.map(|it| (it.id(), it.sealed.clone())));
+        self.directives.forget(&self.directives.manifest_ids().filter(|id| !manifests.contains_key(id)).collect());
+        let sound = self.directives.held().filter(|(_, held)| !revocations.bars(held.sealer)).map(|(id, _)| id);
+        let ids = Vec::from_iter(sound.chain(manifests.keys().copied()));
+        manifests.into_values().for_each(|sealed| self.directives.add_manifest(sealed, None));
+        for host in hosts {
+            ids.iter().for_each(|&id| self.directives.owe(host, id, LAST_TURN, now));
+        }
+    }
 }
 
 impl Gateway {
@@ -183,103 +264,47 @@ impl Gateway {
             }
             return;
         }
-        if let DirectiveTalk::Owed(id) = talk
-            && !self.overrides.directives.knows(id)
-            && self.overrides.owed.replace((id, self.out.now)).is_none()
-        {
-            return self.hear_directives(from, DirectiveTalk::Offer(vec![id]));
+        let Gateway { overrides, out, signatures, revocations, .. } = self;
+        let Some(given) = overrides.directives.hear(from, talk, out.now, &mut out.links) else { return };
+        let me = NodeId::of(&out.name);
+        let is_wanted = |it: &Directive| it.is_for(me) || overrides.lacked_pieces(me).any(|name| name == it.name());
+        match given.check(from, (&**signatures, revocations), &mut out.links) {
+            Some(Checked::Piece(held)) if is_wanted(&held.sealed.directive) => self.take_piece(held, from),
+            Some(Checked::Manifest(manifest)) => {
+                overrides.directives.add_manifest(manifest.sealed.clone(), Some(from));
+                overrides.holdings.hear(manifest);
+                overrides.note_a_part();
+            }
+            _ => out.counters.forged += 1,
         }
-        let Gateway { overrides: Overrides { directives, waiting, .. }, out, signatures, revocations, .. } = self;
-        let Some(sealed) = directives.hear(from, talk, out.now, &mut out.links) else { return };
-        let held = Held::check(from, sealed, (&**signatures, revocations), &mut out.links);
-        let Some(held) = held.filter(|held| held.sealed.directive.is_for(NodeId::of(&out.name))) else {
-            out.counters.forged += 1;
+    }
+
+    /// `None` unless it is a keeper's for this assignment's slice.
+    pub(crate) fn check_manifest(&self, sealed: SealedManifest, of: &Assignment) -> Option<CheckedManifest> {
+        let is_its = sealed.manifest.site == of.site && sealed.manifest.slices.contains(&of.revision);
+        sealed.check(&*self.signatures).filter(|it| is_its && it.is_admitted_by(&self.revocations))
+    }
+
+    fn take_piece(&mut self, held: Held, from: NodeId) {
+        let (Overrides { directives, holdings, .. }, new) = (&mut self.overrides, &held.sealed.directive);
+        if holdings.may_drop(new, &self.revocations) {
             return;
-        };
-        if held.sealed.directive.piece().is_some() {
-            return self.take_directive(held, from);
         }
-        let subject = held.sealed.directive.subject;
-        let lift = match waiting.remove(&subject) {
-            Some(earlier) => WaitingLift { held, from, ..earlier },
-            None => {
-                let (question, others) = (self.devices.outputs.clearance.question(), OthersRows::default());
-                WaitingLift { held, from, question, since: out.now, after: None, fresh_from: None, others }
-            }
-        };
-        waiting.insert(subject, lift);
-    }
-
-    /// Takes each lift that has no more to wait for.
-    pub(crate) fn take_lifts(&mut self) {
-        let Gateway { overrides: Overrides { directives, waiting, owed, .. }, assignment, devices, out, .. } = self;
-        // The override that is to take its place may be on its way.
-        let is_owed_a_piece = owed.is_some_and(|(id, _)| !directives.knows(id) && !waiting.contains_key(&id.subject));
-        let (assigned, outputs) = (assignment.as_ref().map_or(Revision(0), |own| own.revision), &mut devices.outputs);
-        let (lacks_rows, now) = (matches!(devices.timetables.currency, Currency::Behind), out.now);
-        let is_due = |&subject: &Subject, lift: &mut WaitingLift| {
-            let pieces = directives.pieces_of(subject).filter_map(|it| it.piece());
-            let is_bounded = |port: &Port| pieces.clone().any(|piece| piece.bounds(&port.device, &port.name));
-            if !outputs.ports().iter().any(is_bounded) {
-                return true;
-            }
-            let sharing = outputs.ports().iter().filter(|port| port.shares_rows && now < port.basis.expires);
-            let shared_until = sharing.filter(|port| is_bounded(port)).map(|port| port.basis.expires).min();
-            let (clearance, until) = (&mut outputs.clearance, now + LEASE);
-            let has_caught_up = clearance.has_met(lift.question, lift.from, until)
-                && shared_until.is_none_or(|expires| {
-                    clearance.has_their_rows((lift.question, &mut lift.others), expires, (lift.from, until), now)
-                });
-            if !has_caught_up && !clearance.has_long_had_followers(lift.since) {
-                return false;
-            }
-            let after = *lift.after.get_or_insert(assigned);
-            let present = outputs.saves.earliest_first_lease.unwrap_or(Instant::LONG_AGO);
-            lift.fresh_from = lift.fresh_from.or(Some(present).filter(|&it| !lacks_rows && it < Instant::NEVER));
-            let lacks_rows = lacks_rows && lift.fresh_from.is_none();
-            let fresh_from =
-                if outputs.saves.doubts_its_permit { Instant::NEVER } else { lift.fresh_from.unwrap_or(present) };
-            let is_behind = |port: &&Port| {
-                let may_rest_on_old_rows =
-                    port.obeyed.is_some() && now < port.basis.expires && port.basis.expires < fresh_from;
-                is_owed_a_piece || lacks_rows || may_rest_on_old_rows || port.may_obey_a_plan_before(after)
-            };
-            !outputs.ports().iter().filter(is_behind).any(is_bounded)
-        };
-        let mut due = Vec::from_iter(waiting.extract_if(.., is_due));
-        // An upper bound may be all that holds down a lower one, whose lift may be the earlier.
-        let allowed_by =
-            |subject| Allowed::from_iter(directives.pieces_of(subject).filter_map(|it| Some(it.piece()?.of.allowed)));
-        let yet_to_end =
-            waiting.keys().filter(|_| !due.is_empty()).map(|&subject| allowed_by(subject).at_least).max().flatten();
-        waiting.extend(
-            due.extract_if(.., |(subject, _)| allowed_by(*subject).at_most.is_some_and(|most| Some(most) < yet_to_end)),
-        );
-        for (_, WaitingLift { held, from, .. }) in due {
-            if !self.revocations.bars(held.sealer) {
-                self.take_directive(held, from);
-                self.out.wake_by(self.out.now);
-            }
+        if directives.pieces_of(new.subject).next().is_none() {
+            let Override { name, output, allowed, .. } = &*new.piece.of;
+            self.out.notice(format!("has the override {name:?}: {output} {allowed}"));
         }
-    }
-
-    fn take_directive(&mut self, held: Held, from: NodeId) {
-        let (directives, out, directive) = (&self.overrides.directives, &mut self.out, &held.sealed.directive);
-        match (directive.piece(), directives.pieces_of(directive.subject).find_map(|it| it.piece())) {
-            (Some(new), None) => {
-                out.notice(format!("has the override {:?}: {} {}", new.of.name, new.of.output, new.of.allowed))
-            }
-            (None, Some(old)) => out.notice(format!("the override {:?} is lifted", old.of.name)),
-            _ => {}
-        }
-        self.overrides.add(held, from, out.now);
+        directives.add(held, Some(from));
         self.save_overrides();
+        self.overrides.note_a_part();
     }
 
     fn save_overrides(&mut self) {
-        let Overrides { directives, edition, has_news, .. } = &mut self.overrides;
-        (*edition, *has_news) =
-            (self.out.disk.change(|saved| saved.directives = directives.all().cloned().collect()), true);
+        let Overrides { directives, holdings, edition, .. } = &mut self.overrides;
+        *edition = self.out.disk.change(|saved| {
+            saved.directives = directives.held().map(|(_, held)| held.clone()).collect();
+            saved.manifests = holdings.to_store().clone();
+        });
     }
 
     pub(crate) fn hear_headcount(&mut self, from: NodeId, talk: HeadcountTalk) {
@@ -288,7 +313,8 @@ impl Gateway {
             return;
         };
         self.bound_outputs();
-        let pieces = self.overrides.directives.pieces_of(headcount.subject).filter_map(|it| it.piece());
+        let in_force = |it: &&Directive| self.overrides.holdings.effect(it, &self.revocations) != Effect::None;
+        let pieces = self.overrides.directives.pieces_of(headcount.subject).filter(in_force).map(|it| &it.piece);
         if pieces.clone().next().is_none()
             || !self.out.disk.has_synced(self.overrides.edition)
             || self.assignment.is_none()
@@ -308,108 +334,105 @@ impl Gateway {
 
     /// Call it before anything is written.
     pub(crate) fn bound_outputs(&mut self) {
-        if !self.overrides.has_news {
+        let news = std::mem::replace(&mut self.overrides.news, News::None);
+        if news == News::None {
             return;
         }
-        self.discard_void_directives();
-        let Gateway { overrides, devices, assignment, out, .. } = self;
-        overrides.has_news = false;
-        if std::mem::take(&mut overrides.has_new_bounds) {
+        let has_settled = self.overrides.holdings.settle(&Has(&self.overrides.directives, &self.booklet));
+        self.follow_the_manifests_rows();
+        let Gateway { overrides, booklet, devices, revocations, hosts, out, .. } = self;
+        let is_lacking = overrides.holdings.lacks_a_part();
+        overrides.lacking_since =
+            overrides.lacking_since.filter(|_| !has_settled).or(Some(out.now)).filter(|_| is_lacking);
+        let me = NodeId::of(&out.name);
+        let is_its = |name| overrides.directives.named(name).is_none_or(|piece| piece.is_for(me));
+        if overrides.unmet.is_some_and(|(permit, _)| overrides.holdings.meets(permit, is_its)) {
+            overrides.unmet = None;
+        }
+        let spent = overrides.spent(revocations);
+        overrides.directives.forget(&spent);
+        if overrides.apply(revocations, booklet.fresh_from()) || news == News::Outputs {
             devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
         }
-        // The disk may be old, and a lower bound's lift should come before the silence ends.
-        let wait =
-            |piece: &Directive| if piece.has_a_lower_bound() && overrides.listed.is_none() { TURN } else { LAST_TURN };
-        let pieces = Vec::from_iter(overrides.directives.pieces().map(|(id, piece)| (id, wait(piece))));
-        for host in assignment.iter().flat_map(|it| &it.hosts).map(Contact::id) {
-            pieces.iter().for_each(|&(id, wait)| overrides.directives.owe(host, id, wait, out.now));
+        if let Some(manifest) = overrides.holdings.in_force().filter(|_| has_settled) {
+            // The keepers may have lifted such a one without knowing that it is here.
+            let unnamed = overrides.directives.pieces().map(|(id, _)| id).filter(|id| !manifest.names(id.subject));
+            overrides.directives.doubt_that_peers_have(&unnamed.collect());
         }
-    }
-
-    /// A revoked sealer's lift ends nothing more. Its pieces may be genuine, so they stay until a permit has weighed
-    /// them and said which are in force, and those have come.
-    fn discard_void_directives(&mut self) {
-        let is_current = self.overrides.listed.is_some() && !self.overrides.lacks_a_listed_piece();
-        // A permit that was on its way may be from before the revocation, and list the very pieces that it voids.
-        let is_listed = |id| self.overrides.listed.as_ref().is_some_and(|(listed, _)| listed.contains(&id));
-        let has_ended = |id| is_current && self.overrides.weighed.contains(&id) && !is_listed(id);
-        let is_void = |id: DirectiveId, sealer| self.revocations.bars(sealer) && (id.is_a_lift() || has_ended(id));
-        if self.overrides.directives.discard(is_void, self.out.now) > 0 {
-            self.overrides.has_new_bounds = true;
+        overrides.offer(hosts.ids(), revocations, out.now);
+        devices.outputs.saves.whole_up_to = overrides.holdings.whole_up_to();
+        let has_met = devices.outputs.clearance.note_manifest(overrides.holdings.in_force().map(|it| it.summary()));
+        if has_settled || has_met {
+            self.leaves.iter_mut().for_each(|leaf| leaf.serve_again());
+        }
+        if has_settled || !spent.is_empty() {
             self.save_overrides();
         }
     }
 
-    /// What the last permit listed is no longer to be trusted.
-    pub(crate) fn distrust_barred_directives(&mut self) {
-        if self.overrides.directives.all().any(|held| is_a_barred_piece(held, &self.revocations)) {
-            self.overrides.listed = None;
-            self.overrides.weighed.clear();
+    /// Ends each lifted bound that has no more to hold down. Call it once the outputs have had their answers and fail-safes.
+    pub(crate) fn release_outputs(&mut self) {
+        let Some(host) = self.served_by().or(self.hosts.ids().next()).filter(|_| !self.overrides.lifted.is_empty())
+        else {
+            return;
+        };
+        let Gateway { overrides, devices, out, .. } = self;
+        let mut held = BTreeSet::new();
+        for lifted in &mut overrides.lifted {
+            let has_their_rows = lifted.follow_others(&mut devices.outputs, host, out.now);
+            held.extend((!has_their_rows || lifted.is_needed(&devices.outputs, out.now)).then_some(lifted.subject));
         }
-        self.ask_about_barred_pieces();
-        self.discard_void_directives();
-        self.overrides.has_news = true;
+        let ended = overrides.lifted.extract_if(.., |it| !held.contains(&it.subject));
+        let ended = BTreeMap::from_iter(ended.map(|it| (it.subject, it.piece)));
+        if !ended.is_empty() {
+            ended.values().for_each(|piece| out.notice(format!("the override {:?} is lifted", piece.of.name)));
+            overrides.applied.retain(|(subject, ..)| !ended.contains_key(subject));
+            devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
+            out.wake_by(out.now);
+        }
+    }
+
+    /// Any piece that a permit has weighed must be weighed again.
+    pub(crate) fn distrust_barred_directives(&mut self) {
+        self.overrides.holdings.distrust(&self.revocations);
+        self.overrides.weighed.clear();
+        self.overrides.told.clear();
+        self.overrides.note_a_part();
     }
 
     fn ask_about_barred_pieces(&mut self) {
-        let Gateway { overrides: Overrides { directives, told, weighed, .. }, revocations, permits, out, .. } = self;
-        let barred = directives.all().filter(|held| is_a_barred_piece(held, revocations));
-        let unweighed = barred.map(|held| &held.sealed.directive).filter(|it| !weighed.contains(&it.id()));
-        let pieces = Vec::from_iter(unweighed.take(Inventory::MOST_OVERRIDES).cloned());
-        *told = pieces.iter().map(Directive::id).collect();
+        let Gateway { overrides, revocations, permits, out, .. } = self;
+        let unweighed = overrides.doubtful(revocations).filter(|(id, _)| !overrides.weighed.contains(id));
+        let (told, pieces): (_, Vec<_>) =
+            unweighed.take(Inventory::MOST_OVERRIDES).map(|(id, it)| (id, it.clone())).unzip();
+        overrides.told = told;
         if !pieces.is_empty() {
             permits.tell_of_barred_pieces(pieces, out);
             out.awaits_the_leader = true;
         }
     }
 
+    /// Hosts give each piece unasked, unless they think that the gateway has it.
+    fn ask_for_pieces(&mut self) {
+        let Gateway { overrides, hosts, out, .. } = self;
+        let lacks = Vec::from_iter(overrides.lacked_pieces(NodeId::of(&out.name)).take(MOST_OFFERED));
+        overrides.asked = overrides.asked.or(Some(out.now)).filter(|_| !lacks.is_empty());
+        if overrides.asked.is_some_and(|at| out.has_come(at + LONGEST_ASKING_GAP)) {
+            overrides.asked = Some(out.now);
+            out.wake_by(out.now + LONGEST_ASKING_GAP);
+            for host in hosts.ids() {
+                out.links
+                    .send(host, Message::Directives(DirectiveTalk::Stock { has: Vec::new(), lacks: lacks.clone() }));
+            }
+        }
+    }
+
     pub(crate) fn advance_overrides(&mut self) {
         self.ask_about_barred_pieces();
-        let Gateway { overrides, out, assignment, devices, leaves, .. } = self;
-        if overrides.owed.take_if(|&mut (id, at)| overrides.directives.knows(id) || out.has_come(at + LEASE)).is_some()
-        {
-            leaves.iter_mut().for_each(|leaf| leaf.serve_again());
-        }
-        devices.outputs.saves.is_owed_an_override = overrides.owed.is_some();
-        if !overrides.doubted.is_empty()
-            && overrides.doubted_until.is_some_and(|until| out.has_come(until))
-            && overrides.doubted.extract_if(.., |it| !overrides.waiting.contains_key(it)).count() > 0
-        {
-            (overrides.has_news, overrides.has_new_bounds) = (true, true);
-            out.wake_by(out.now);
-        }
-        let hosts = assignment.as_ref().map_or(&[][..], |it| &it.hosts);
-        if let Some((lifts, tries)) = overrides.directives.poll_void_lifts(out.now)
-            && !hosts.is_empty()
-        {
-            ask_for_lifts(hosts[tries % hosts.len()].id(), &lifts, &mut out.links);
-        }
+        self.ask_for_pieces();
+        let Gateway { overrides, out, .. } = self;
         let due = overrides.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
-        out.awaits_the_leader |= overrides.lacks_a_listed_piece()
-            && overrides.listed.as_ref().is_some_and(|(_, since)| out.has_come(*since + PATIENCE));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use poletop_plan::directive::{Content, Directive};
-    use poletop_plan::overrides::{Allowed, Reach};
-    use poletop_plan::{KeyGeneration, KeyId};
-
-    use super::*;
-
-    #[test]
-    fn a_piece_that_is_only_sealed_afresh_has_no_bounds_worked_out_again() {
-        let [name, owner, reason, output] = ["wo-12", "ann", "a crew is at work", "limit"].map(String::from);
-        let of = Arc::new(Override { name, owner, reason, output, allowed: Allowed::NO_POWER, until_unix_s: None });
-        let piece = Content::Override(Arc::new(Piece { of, reach: Reach::Everywhere }));
-        let (mut overrides, holder) = (Overrides::new(&[], Instant(0)), NodeId::of("keeper"));
-        for (generation, content, is_news) in [(0, piece.clone(), true), (1, piece, false), (1, Content::Lift, true)] {
-            let sealed = Directive { subject: Subject(1), generation, content }.seal(|_| Vec::new());
-            overrides.has_new_bounds = false;
-            overrides.add(Held { sealed, sealer: KeyId { holder, generation: KeyGeneration(1) } }, holder, Instant(0));
-            assert_eq!(overrides.has_new_bounds, is_news);
-        }
+        out.awaits_the_leader |= overrides.unmet.is_some_and(|(_, since)| out.has_come(since + PATIENCE));
     }
 }

@@ -9,10 +9,10 @@ use crate::Instant;
 /// All that the decision to write knows of plans, overrides and schedules that may be on their way.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Saves {
-    /// Whether the permit lists an override that has yet to come. No output enters service meanwhile.
+    /// Whether the permit found other overrides in force than the manifest names. No output enters service meanwhile.
     pub lacks_an_override: bool,
-    /// Whether a host has one that has yet to come. No output is raised meanwhile, or returns to service.
-    pub is_owed_an_override: bool,
+    /// The revision of the manifest in force. A later plan has come early, and loosens nothing.
+    pub whole_up_to: Revision,
     /// When a host last spoke of a newer assignment, and whether one has come since. That word has no seal, so it soon ends.
     outdated: Option<(Instant, bool)>,
     /// The first answer of an output that is not in service must last until then at least, or it may rest on a schedule that has been replaced.
@@ -37,8 +37,6 @@ impl Saves {
     pub fn bars_entry(&self, is_the_newest: bool, now: Instant) -> Option<Reason> {
         if self.outdated.is_some_and(|(at, has_come)| now < at + LEASE && !(has_come && is_the_newest)) {
             Some(Reason::NewerPlan)
-        } else if self.is_owed_an_override {
-            Some(Reason::LacksAnOverride)
         } else {
             self.doubts_its_permit.then_some(Reason::PermitInDoubt)
         }
@@ -46,8 +44,8 @@ impl Saves {
 
     /// What keeps an answer under this revision from raising an output.
     pub fn bars_a_raise(&self, revision: Revision, is_the_newest: bool) -> Option<Reason> {
-        if self.is_owed_an_override {
-            Some(Reason::LacksAnOverride)
+        if revision > self.whole_up_to {
+            Some(Reason::LacksAPart)
         } else {
             (!is_the_newest && revision < self.rows_follow).then_some(Reason::LacksRows)
         }

@@ -23,6 +23,7 @@ pub enum Reason {
     LacksTheLiving,
     CatchingUp,
     LacksAnOverride,
+    LacksAPart,
     LacksRows,
     Forbidden,
 }
@@ -47,7 +48,8 @@ impl fmt::Display for Reason {
             Reason::AwaitsAGateway => "it lacks a gateway that may yet be heard before the lease ends",
             Reason::LacksTheLiving => "it lacks the readings of a gateway that is still alive",
             Reason::CatchingUp => "the gateway is asking what was saved while the output had lapsed",
-            Reason::LacksAnOverride => "an override is on its way to the gateway",
+            Reason::LacksAnOverride => "an override or a lift is on its way to the gateway",
+            Reason::LacksAPart => "the gateway lacks an override or a schedule that was saved before its plan",
             Reason::LacksRows => "it may rest on rows of a schedule that have been replaced",
             Reason::Forbidden => "an override forbids it",
         })

@@ -23,6 +23,7 @@ pub const LONGEST_REST: Duration = Duration::from_millis(1_500);
 pub const DISTRUSTED_CLOCK: &str = "its gateway does not trust its clock, and so follows no schedule";
 pub const LOST_SAVE: &str = "its gateway follows a save of a schedule that the keepers have lost, until the next save or `--clear`. \
     `poletop watch` shows the present rows";
+pub const LACKS_A_PART: &str = "its gateway cannot get a plan, an override or a schedule that has been saved, and so follows no later change that would raise an output";
 pub const FAILING_DISK: &str = "its gateway cannot write to its disk, which has its `kept` states and its overrides";
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use poletop_controller::Parcel;
+use poletop_controller::{Parcel, StoredDirectives};
 use poletop_plan::{SealedSlice, SiteId};
 use poletop_record::Time;
 use poletop_scenario::Disk as Fate;
@@ -35,6 +35,7 @@ pub struct Disk {
 pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
     pub shelf: Vec<Parcel>,
+    pub directives: StoredDirectives,
     pub evidence: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
@@ -71,6 +72,12 @@ impl Disk {
         let (_, edition, parcels) = self.cached_shelf.take_if(|cached| cached.0 <= now)?;
         self.synced.shelf = parcels;
         Some(edition)
+    }
+
+    pub fn write_directives(&mut self, all: StoredDirectives) {
+        if !self.is_full {
+            self.synced.directives = all;
+        }
     }
 
     /// It is synced before any later write.
@@ -156,6 +163,7 @@ impl Files {
 
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
         self.shelf.clear();
+        self.directives = StoredDirectives::default();
         for slice in self.slices.values_mut() {
             if random.bool() {
                 *slice = damage(slice.clone(), |body| flip(body, random));

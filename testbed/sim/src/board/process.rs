@@ -194,6 +194,7 @@ impl Board {
                 self.disk.write_copy(now, slice)
             }
             Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),
+            Action::StoreDirectives(all) => self.disk.write_directives(all),
             Action::StoreShelf { edition, parcels } => {
                 self.disk.write_shelf(now + Duration::from_micros(around.random.u64(SYNC_MICROS)), edition, parcels);
             }
@@ -204,6 +205,12 @@ impl Board {
             }
             Action::FromTheField(FromTheField::Found(found)) if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::Found(found), around);
+            }
+            Action::FromTheField(FromTheField::Lifted(subjects)) if self.settings.may_keep => {
+                self.tell_keeper(BETWEEN_THREADS, KeeperInput::Lifted(subjects), around);
+            }
+            Action::FromTheField(FromTheField::Numbered(number)) if self.settings.may_keep => {
+                self.tell_keeper(BETWEEN_THREADS, KeeperInput::Numbered(number), around);
             }
             Action::FromTheField(FromTheField::Question(number)) if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::Question(number), around);
@@ -255,6 +262,8 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Done(done) => keeper.handle_done(done),
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
         KeeperInput::Found(found) => keeper.handle_found(found),
+        KeeperInput::Lifted(subjects) => keeper.handle_lifted(subjects),
+        KeeperInput::Numbered(number) => keeper.handle_numbered(number),
         KeeperInput::Question(number) => keeper.handle_question(number),
         KeeperInput::Covered(covered) => keeper.handle_covered(covered),
         KeeperInput::Read(ticket) => keeper.read(ticket),

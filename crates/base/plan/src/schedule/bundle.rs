@@ -60,8 +60,6 @@ pub struct Bundle {
 pub struct SealedBundle {
     pub bundle: Bundle,
     pub edition: Edition,
-    /// The revision of the site's slice then. What that brought was saved first, and these rows must not overtake it.
-    after: Revision,
     tree: HashTree,
     seal: Arc<[u8]>,
 }
@@ -72,7 +70,6 @@ pub struct SentBundle {
     heading: Bundle,
     booklets: Vec<Option<Booklet>>,
     pub edition: Edition,
-    after: Revision,
     seal: Arc<[u8]>,
 }
 
@@ -80,8 +77,6 @@ pub struct SentBundle {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SealedBooklet {
     pub edition: Edition,
-    /// No plan from before this revision is to act on its rows.
-    pub after: Revision,
     /// `None` if it is the one that the gateway has.
     booklet: Option<Booklet>,
     path: Vec<Hash>,
@@ -155,15 +150,9 @@ impl Bundle {
         self.depots.iter().chain(self.hosts.iter().filter(|host| !self.depots.contains(host))).copied()
     }
 
-    pub fn seal(self, edition: Edition, after: Revision, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedBundle {
+    pub fn seal(self, edition: Edition, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedBundle {
         let tree = self.tree();
-        SealedBundle {
-            seal: sign(&text(edition, after, self.heading(), tree.root())).into(),
-            bundle: self,
-            edition,
-            after,
-            tree,
-        }
+        SealedBundle { seal: sign(&text(edition, self.heading(), tree.root())).into(), bundle: self, edition, tree }
     }
 
     fn tree(&self) -> HashTree {
@@ -194,7 +183,6 @@ impl SealedBundle {
             heading: Bundle { site, hosts, depots, gateways, booklets: Vec::new() },
             booklets: booklets.into_iter().enumerate().map(unless_known).collect(),
             edition: self.edition,
-            after: self.after,
             seal: self.seal.clone(),
         }
     }
@@ -203,7 +191,6 @@ impl SealedBundle {
     pub fn excerpt(&self, place: usize, known: u64) -> SealedBooklet {
         SealedBooklet {
             edition: self.edition,
-            after: self.after,
             booklet: (known != self.digest_at(place)).then(|| self.bundle.booklets[place].clone()),
             path: self.tree.path(place),
             heading: self.bundle.heading(),
@@ -219,39 +206,35 @@ impl SentBundle {
 
     /// `None` unless a keeper that may be believed has sealed just this. `known` is the receiver's bundle.
     pub fn open(self, known: Option<&Bundle>, trust: (&dyn Signatures, &Revocations)) -> Option<SealedBundle> {
-        let SentBundle { heading, booklets, edition, after, seal } = self;
+        let SentBundle { heading, booklets, edition, seal } = self;
         let or_known = |(place, sent): (usize, Option<_>)| sent.or_else(|| known?.booklets.get(place).cloned());
         let booklets: Vec<_> = booklets.into_iter().enumerate().map(or_known).collect::<Option<_>>()?;
         let bundle = (booklets.len() == heading.gateways.len()).then_some(Bundle { booklets, ..heading })?;
         let tree = bundle.tree();
-        believed_sealer(edition, text(edition, after, bundle.heading(), tree.root()), &seal, trust)?;
-        Some(SealedBundle { bundle, edition, after, tree, seal })
+        believed_sealer(edition, text(edition, bundle.heading(), tree.root()), &seal, trust)?;
+        Some(SealedBundle { bundle, edition, tree, seal })
     }
 }
 
 impl SealedBooklet {
-    /// With its sealer. `None` unless a keeper that may be believed has sealed it for this gateway. `known` is the gateway's booklet.
+    /// With its bundle's mark, and its sealer. `None` unless a keeper that may be believed has sealed it for this gateway. `known`
+    /// is the gateway's booklet.
     pub fn open(
         self,
         gateway: NodeId,
         known: Option<&Booklet>,
         trust: (&dyn Signatures, &Revocations),
-    ) -> Option<(Booklet, KeyId)> {
+    ) -> Option<(Booklet, Mark, KeyId)> {
         let booklet = self.booklet.or_else(|| known.cloned())?;
         let root = HashTree::root_above(booklet.leaf(gateway), &self.path);
-        Some((
-            booklet,
-            believed_sealer(self.edition, text(self.edition, self.after, self.heading, root), &self.seal, trust)?,
-        ))
+        let sealer = believed_sealer(self.edition, text(self.edition, self.heading, root), &self.seal, trust)?;
+        Some((booklet, Mark { edition: self.edition, digest: short(root) }, sealer))
     }
 }
 
 /// What the seal is a signature of.
-fn text(edition: Edition, after: Revision, heading: Hash, root: Hash) -> Hash {
-    blake3::derive_key(
-        "poletop 1 bundle",
-        &postcard::to_stdvec(&(edition, after, heading, root)).expect("it always encodes"),
-    )
+fn text(edition: Edition, heading: Hash, root: Hash) -> Hash {
+    blake3::derive_key("poletop 1 bundle", &postcard::to_stdvec(&(edition, heading, root)).expect("it always encodes"))
 }
 
 fn believed_sealer(

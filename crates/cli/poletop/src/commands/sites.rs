@@ -111,6 +111,7 @@ pub fn unread_devices<'a>(troubles: impl IntoIterator<Item = &'a Trouble>) -> Ve
             (_, true) => "DISOBEYS",
             (true, _) => "TOO SLOW",
             _ if trouble.is_of_a_disk() => "DISK",
+            _ if trouble.is_of_a_lacking_part() => "BEHIND",
             _ if trouble.is_of_a_lost_save() => "LOST",
             _ => "unread",
         };

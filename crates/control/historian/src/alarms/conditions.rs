@@ -10,7 +10,7 @@ use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 use poletop_plan::vocabulary::{BUS, VOLTAGE};
-use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK};
+use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART};
 use rayon::prelude::*;
 
 use super::{Phases, Unread};
@@ -25,12 +25,13 @@ const SETTLING_MS: i64 = 20_000;
 /// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
 const MOST_UNASKED: usize = 20;
 /// How the keys of the alarms about the grid begin.
-const OF_THE_GRID: [&[&str]; 13] = [
+const OF_THE_GRID: [&[&str]; 14] = [
     &["controller"],
     &["gateway"],
     &["gateways"],
     &["clock"],
     &["disk"],
+    &["part"],
     &["failsafe"],
     &["unwritten"],
     &["ignoring"],
@@ -184,6 +185,7 @@ impl Findings {
         deployed.gateways_at_lost(&sites.sites).for_each(|gateway| self.cannot_see(&["gateway", gateway]));
         self.of_boards(deployed, &sites.sites, ("clock", DISTRUSTED_CLOCK));
         self.of_boards(deployed, &sites.sites, ("disk", FAILING_DISK));
+        self.of_boards(deployed, &sites.sites, ("part", LACKS_A_PART));
         for site in &sites.sites {
             let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {

@@ -126,6 +126,10 @@ impl Trouble {
         self.why == poletop_protocol::report::FAILING_DISK
     }
 
+    pub fn is_of_a_lacking_part(&self) -> bool {
+        self.why == poletop_protocol::report::LACKS_A_PART
+    }
+
     pub fn is_of_a_lost_save(&self) -> bool {
         self.why == poletop_protocol::report::LOST_SAVE
     }

@@ -1,14 +1,16 @@
 //! Operators' changes and reads, and the plan that follows from them.
 //!
 //! A change waits in `requests`, is compiled in `judging` against the last that the leader logged, and is answered once
-//! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time,
+//! `proposals` has seen it committed and confirmed. `publishing` makes the slices, and `issuing` hands them out with their `manifests`. One job runs at a time,
 //! apart from that of a shadow program (`shadows`). `deadlines` holds back changes that must not be late, `canvassing`
 //! holds back the first deploy, `turns` spaces the saves of one row, and `permits` answers gateways.
 
 mod canvassing;
 mod deadlines;
+mod issuing;
 mod judging;
 mod lifetimes;
+mod manifests;
 mod permits;
 mod proposals;
 mod publishing;
@@ -65,7 +67,9 @@ pub struct Desk {
     publishing: Publishing,
     retry: Retry,
     permits: Permits,
-    cutter: schedules::Cutter,
+    issuing: issuing::Issuing,
+    /// The bundles that the controller was last given.
+    cut: Option<std::sync::Arc<schedules::Cut>>,
     logging: Option<schedules::Logging>,
     /// The revision at which this leader last tried to answer a loss with a restore that came before it.
     stood_by: Revision,
@@ -108,7 +112,8 @@ impl Desk {
             publishing,
             retry,
             permits,
-            cutter: schedules::Cutter::default(),
+            issuing: issuing::Issuing::default(),
+            cut: None,
             logging: None,
             stood_by: Revision(0),
             save_seen: 0,
@@ -147,9 +152,14 @@ impl Desk {
         both.map(|(what, began)| Compiling { what, for_s: (now - began).as_secs() }).collect()
     }
 
+    fn plan_being_made(&self) -> Option<Revision> {
+        if let Some((Purpose::Plan(revision), _)) = self.job { Some(revision) } else { None }
+    }
+
     /// After a loss, another log may use the same revisions for other plans.
     pub fn forget_plan(&mut self) {
         self.publishing.forget();
+        self.issuing.forget();
         self.job.iter_mut().for_each(|(purpose, _)| *purpose = Purpose::Moot);
     }
 }
@@ -157,7 +167,7 @@ impl Desk {
 impl Keeper {
     /// Does one thing, if there is one to do.
     pub(crate) fn serve(&mut self) -> bool {
-        if self.serve_overrides() || self.release_a_plan() {
+        if self.serve_overrides() || self.issue() {
             return true;
         }
         if let Some(compiled) = self.desk.compiled.take() {
@@ -176,7 +186,6 @@ impl Keeper {
             || self.confirm()
             || self.begin_shadow()
             || (is_idle && (self.publish() || self.judge_next()))
-            || self.cut_schedules()
             || self.serve_gateways()
             || self.log_an_instalment()
     }

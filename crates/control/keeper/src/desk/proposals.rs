@@ -79,6 +79,7 @@ impl Keeper {
 
     pub(crate) fn note_applied(&mut self, index: u64) {
         self.desk.publishing.note_saves(&self.raft.store().ledger.content);
+        self.note_saves_to_issue();
         let proposals = &mut self.desk.proposals;
         let mut answers = std::mem::take(&mut proposals.unconfirmed);
         if let Some(proposal) = proposals.uncommitted.pop_front_if(|proposal| proposal.index == index) {

@@ -1,19 +1,18 @@
-//! Every keeper plans the newest revision that it knows to be committed, and gives the slices to its board's controller.
+//! Every keeper plans the newest revision that it knows to be committed, for `issuing` to hand out.
 //!
 //! A revision has only one plan, since nobody takes a slice that is no newer than the one that it has. So if another build
 //! of the compiler makes another plan, that is not handed out until the leader has saved it as a revision of its own.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use poletop_controller::{Instant, Publication, Touched};
+use poletop_controller::{Instant, Touched};
 use poletop_plan::Revision;
 
 use super::Purpose;
+use super::issuing::Handout;
 use crate::job::{Product, Task};
 use crate::ledger::{Content, Facts, changed_keys};
-use crate::overrides::last_deploy;
-use crate::{Action, Keeper, Sealed};
+use crate::{Keeper, Sealed};
 
 /// After making a plan, a follower rests this many times as long as that took. A stream of changes then leaves its board
 /// mostly idle, and the leader hands out the revisions in between.
@@ -33,12 +32,8 @@ pub struct Publishing {
     planned: Revision,
     pub sealed: Sealed,
     pub is_pushed: bool,
-    /// What the controller was last given, and whether to push.
-    published: Option<(Sealed, bool)>,
-    /// The greatest revision among those slices.
+    /// The greatest revision among the slices that have been handed out.
     newest_slice: Revision,
-    /// What it is yet to be given, in order, each with the deploy whose devices the overrides must first cover.
-    withheld: VecDeque<(Revision, Action)>,
     /// What has been saved since then, up to these facts. A deploy that another replaces need never come into force.
     touched: Touched,
     compared: Facts,
@@ -56,21 +51,6 @@ pub struct Publishing {
 impl Publishing {
     pub fn forget(&mut self) {
         (self.planned, self.sealed, self.outdated_at, self.is_of_another_build) = Default::default();
-        if !std::mem::take(&mut self.withheld).is_empty() {
-            self.published = None;
-        }
-    }
-
-    /// The controller is given only what has changed, unless a site has gone, or the lead has been won or lost.
-    fn publish(&mut self, sealed: &Sealed, push: bool) -> Publication {
-        let earlier = self.published.replace((sealed.clone(), push));
-        let earlier = earlier.filter(|&(_, pushed)| pushed == push && self.is_pushed == push);
-        let changed =
-            earlier.and_then(|(old, _)| changed_keys(&old, sealed).map(|it| sealed.get(&it).cloned()).collect());
-        match (changed, std::mem::take(&mut self.touched)) {
-            (Some(changed), touched) => Publication::Changed(changed, touched),
-            (None, _) => Publication::All(sealed.values().cloned().collect()),
-        }
     }
 
     /// Call it whenever a step has been applied.
@@ -80,9 +60,9 @@ impl Publishing {
         self.touched.add(Touched { rows: rows.collect(), hides_a_save: false });
     }
 
-    /// Whether this leader has given its controller the plan of that revision, or a later one, or has failed to make it.
+    /// Whether this leader has made the plan of that revision, or a later one, or has failed to make it.
     pub fn has_pushed(&self, revision: Revision) -> bool {
-        self.is_pushed && self.planned >= revision && !self.is_of_another_build && self.withheld.is_empty()
+        self.is_pushed && self.planned >= revision && !self.is_of_another_build
     }
 
     /// The save has begun once the controller has begun all up to this. It may have changed no slice.
@@ -130,6 +110,7 @@ impl Keeper {
         }
         if self.desk.publishing.planned != planned {
             self.start_job(Task::Plan, Purpose::Plan(planned));
+            self.note_saves_to_issue();
         } else if self.desk.publishing.is_of_another_build {
             if !self.is_in_office() || self.is_hearing_controllers() {
                 return false;
@@ -197,26 +178,15 @@ impl Keeper {
         }
     }
 
-    /// A plan must not raise a device that it brings under an override, so it follows the piece that says so.
-    pub(super) fn release_a_plan(&mut self) -> bool {
-        let is_due =
-            self.desk.publishing.withheld.front().is_some_and(|&(deploy, _)| self.has_spread_overrides_for(deploy));
-        let plan = self.desk.publishing.withheld.pop_front_if(|_| is_due);
-        self.actions.extend(plan.map(|(_, plan)| plan));
-        is_due
-    }
-
     pub(super) fn hand_out(&mut self, revision: Revision, sealed: Sealed) {
         let push = self.is_leader();
         if !sealed.is_empty() {
-            // Only by offering its first plan does a keeper learn that it has lost later ones.
-            let deploy =
-                if self.desk.publishing.published.is_some() { last_deploy(self.ledger()) } else { Revision(0) };
-            let slices = self.desk.publishing.publish(&sealed, push);
-            let newest = &mut self.desk.publishing.newest_slice;
-            *newest = slices.slices().iter().map(|slice| slice.label.revision).fold(*newest, Revision::max);
-            self.desk.publishing.withheld.push_back((deploy, Action::Publish { revision, slices, push }));
-            while self.release_a_plan() {}
+            let publishing = &mut self.desk.publishing;
+            let changed = changed_keys(&publishing.sealed, &sealed).filter_map(|site| sealed.get(&site));
+            publishing.newest_slice = changed.map(|it| it.label.revision).fold(publishing.newest_slice, Revision::max);
+            let (is_whole, touched) = (publishing.is_pushed != push, std::mem::take(&mut publishing.touched));
+            self.desk.issuing.add(Handout { revision, sealed: sealed.clone(), push, is_whole, touched });
+            self.note_saves_to_issue();
         }
         let publishing = &mut self.desk.publishing;
         (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);

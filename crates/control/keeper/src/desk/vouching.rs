@@ -1,20 +1,21 @@
 //! The leader tells the controller on its board when that has all that was saved, so that it can tell those who may have missed something.
 
 use poletop_plan::Revision;
+use poletop_plan::manifest::Version;
 use poletop_plan::permit::{ForGateways, Handover};
-use poletop_plan::schedule::Edition;
 
+use super::Desk;
 use crate::{Action, Keeper};
 
 /// Beyond so many, the latest question takes the place of the one before.
 const MOST_WAITING: usize = 8;
 
 /// The questions since which this keeper is known to have led, each with what had then been saved.
-pub type Vouching = Vec<(u64, Edition)>;
+pub type Vouching = Vec<(u64, Version)>;
 
 impl Keeper {
     pub(super) fn begin_vouching(&mut self, question: u64) {
-        let saved = self.ledger().edition();
+        let saved = Version { revision: self.ledger().content.planned, number: self.ledger().numbering.number };
         self.desk.vouching.truncate(MOST_WAITING - 1);
         self.desk.vouching.push((question, saved));
         if !self.has_handed_over(saved) {
@@ -32,13 +33,10 @@ impl Keeper {
         true
     }
 
-    /// After a loss there are no slices or bundles to hand over.
-    fn has_handed_over(&self, saved: Edition) -> bool {
-        let has_none = self.ledger().loss.is_some() || saved.planned == Revision(0);
-        let has_all = || {
-            self.desk.publishing.has_pushed(saved.planned)
-                && (self.desk.publishing.sealed.is_empty() || self.overrides_are_current() && self.has_cut(saved))
-        };
-        self.has_sealed_every_directive() && (has_none || has_all())
+    /// After a loss there are no slices or manifests to hand over.
+    fn has_handed_over(&self, saved: Version) -> bool {
+        let Desk { publishing, issuing, .. } = &self.desk;
+        let has_none = self.ledger().loss.is_some() || saved.revision == Revision(0);
+        has_none || publishing.has_pushed(saved.revision) && (publishing.sealed.is_empty() || issuing.has_given(saved))
     }
 }

@@ -31,7 +31,7 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 pub use joining::joined;
 pub use model::{GridModel, ModelHash, ModelPatch};
-pub use overrides::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
+pub use overrides::{MOST_LIFTED_BY_NAME, Numbering, OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
 pub use poletop_compiler::{DroppedOutput, LeftDevice};
 use poletop_plan::kept::SavedState;
 use poletop_plan::permit::SentCommand;
@@ -87,6 +87,7 @@ pub struct Ledger {
     restored_in: Option<u64>,
     pub overrides: Arc<Overrides>,
     pub schedules: Arc<Schedules>,
+    pub numbering: Numbering,
     /// Of a save of a schedule that is being logged, or whose leader fell meanwhile.
     pub instalments: Vec<Arc<serde_bytes::ByteBuf>>,
 }
@@ -211,6 +212,7 @@ impl Ledger {
             custody: self.custody.clone(),
             overrides: self.overrides.clone(),
             schedules: self.schedules.clone(),
+            numbering: self.numbering,
             roster: self.roster.clone(),
             operator_revocations: self.operator_revocations.clone(),
             ..Ledger::default()
@@ -315,6 +317,10 @@ impl Ledger {
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
         if changes.iter().any(|change| change.edit.is_deploy()) {
             (self.loss, self.warned) = (None, warned);
+            // A change of the grid model can change a bundle and no slice.
+            if self.schedules.were_ever_saved() {
+                self.renumber_manifests(0);
+            }
         }
         for Saved { id, mut record, edit } in changes {
             if let Edit::Recover(recovery) = &edit {

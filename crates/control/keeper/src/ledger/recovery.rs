@@ -97,6 +97,7 @@ impl Ledger {
         let is_unknown = |it: &&Record| it.request_id().is_some_and(|id| !self.saved.contains_key(&id));
         let unknown = recovery.past.iter().flat_map(|past| &past.records).filter(is_unknown).map(|it| it.revision);
         self.schedules = Arc::new(self.schedules.with_those_of(&recovery.schedules, &unknown.collect()));
+        self.numbering.reissued = self.renumber_manifests(0);
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             self.take_history(&past.records, recovery.revision);

@@ -247,6 +247,7 @@ impl Ledger {
             Arc::new(self.schedules.after(&postcard::from_bytes(&edit).expect("a saved edit of a schedule decodes")))
         };
         self.schedules = result.unwrap_or_else(edited);
+        self.renumber_manifests(0);
         self.number(record);
     }
 }

@@ -12,8 +12,8 @@ use poletop_plan::{Contact, Revision};
 
 use super::content::Deploy;
 use super::{
-    Content, Custody, DroppedOutput, Fact, GridModel, Hold, Incarnation, Ledger, LeftDevice, Loss, Overrides, Record,
-    Refusal, SavedOverride, Seat, Seats, Tip,
+    Content, Custody, DroppedOutput, Fact, GridModel, Hold, Incarnation, Ledger, LeftDevice, Loss, Numbering,
+    Overrides, Record, Refusal, SavedOverride, Seat, Seats, Tip,
 };
 use crate::ProgramText;
 
@@ -46,6 +46,8 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         restored_in: old.restored_in,
         overrides: Arc::new(overrides(old.overrides)?),
         schedules: Arc::new(old.schedules.into()),
+        // Gateways have slices that came with no manifests, and only a numbered one travels alone.
+        numbering: Numbering { number: 1, ..Numbering::default() },
         instalments: Vec::new(),
     };
     old.history.into_iter().for_each(|old| ledger.record(record(old)));
@@ -133,6 +135,7 @@ fn overrides(old: old::Overrides) -> Option<Overrides> {
             ends: old.ends,
             pieces: all(old.pieces, |old| piece(old).map(Arc::new))?,
             as_of: Revision(old.as_of),
+            saved: None,
         };
         Some((subject(name), Arc::new(saved)))
     };
@@ -140,6 +143,7 @@ fn overrides(old: old::Overrides) -> Option<Overrides> {
         in_force: all(old.in_force, saved)?,
         lifted: old.lifted.into_iter().map(subject).collect(),
         unnumbered: old.unnumbered.into_iter().map(record).collect(),
+        ..Overrides::default()
     })
 }
 

@@ -1,20 +1,24 @@
 //! Saves the overrides and lifts that the field has and the ledger lacks: a stop that was given with no leader, or whatever
 //! came after the backup that the keepers were restored from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, Subject};
 use poletop_plan::overrides::Override;
+use poletop_plan::permit::ForGateways;
 
-use crate::ledger::{OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
-use crate::{Keeper, Record, printable};
+use crate::ledger::{MOST_LIFTED_BY_NAME, OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
+use crate::{Action, Keeper, Record, printable};
+
+/// A higher one can only be a thief's, and would leave later manifests no numbers.
+const HIGHEST_NUMBER: u64 = u64::MAX / 2;
 
 impl Overrides {
     pub(super) fn knows(&self, directive: &Directive) -> bool {
-        let saved = self.in_force.get(&directive.subject).zip(directive.piece());
-        self.lifted.contains(&directive.subject) || saved.is_some_and(|(saved, piece)| saved.pieces.contains(piece))
+        let saved = self.in_force.get(&directive.subject);
+        self.lifted.contains(&directive.subject) || saved.is_some_and(|saved| saved.pieces.contains(&directive.piece))
     }
 }
 
@@ -26,30 +30,64 @@ impl Keeper {
         }
     }
 
+    /// Manifests at the controller on this board have ended these.
+    pub fn handle_lifted(&mut self, subjects: Vec<Subject>) {
+        let (saved, others): (Vec<_>, Vec<_>) =
+            subjects.into_iter().partition(|it| self.ledger().overrides.lifted.contains(it));
+        self.actions.extend((!saved.is_empty()).then(|| Action::SendToGateways(ForGateways::Lifted(saved))));
+        self.overrides.found_lifts.extend(others);
+    }
+
+    /// That controller has a manifest with this number, of a slice that this keeper has given it.
+    pub fn handle_numbered(&mut self, number: u64) {
+        self.overrides.number_seen = self.overrides.number_seen.max(number.min(HIGHEST_NUMBER));
+    }
+
     pub(super) fn review_found(&mut self) -> bool {
         if !std::mem::take(&mut self.overrides.must_review_found) || self.outside.is_some() {
             return false;
         }
-        let saved = self.ledger().overrides.clone();
-        // The controller reports each until it is given it back.
-        for (_, directive) in self.overrides.found.extract_if(.., |_, it| saved.knows(it)) {
-            if saved.lifted.contains(&directive.subject) {
-                self.overrides.spreading.give_lift(directive.subject);
-            } else {
-                self.overrides.spreading.give_once(directive.id(), directive);
+        let (saved, mut unshown) = (self.ledger().overrides.clone(), BTreeSet::new());
+        self.overrides.found_lifts.retain(|subject| !saved.lifted.contains(subject));
+        // The controller reports each until it is given it back, or a manifest ends it.
+        for (id, directive) in Vec::from_iter(self.overrides.found.extract_if(.., |_, it| saved.knows(it))) {
+            if let Some(in_force) = saved.in_force.get(&directive.subject) {
+                self.overrides.spreading.give_back(id, Directive { saved: in_force.saved, ..directive });
+            } else if !self.ahead().overrides.shows_the_lift_of(&directive) && self.is_for_some_site(&directive) {
+                unshown.insert(directive.subject);
             }
         }
-        let (logged, mut pieces) = (self.ahead().overrides.clone(), BTreeMap::<_, Pieces>::new());
-        let unknown = self.overrides.found.values().filter(|it| self.is_in_office() && !logged.knows(it));
-        for directive in Vec::from_iter(unknown.cloned()) {
-            match directive.piece() {
-                Some(piece) => _ = pieces.entry(directive.subject).or_default().insert(piece.clone()),
-                None => self.adopt_lift(directive.subject),
-            }
+        if self.is_in_office() {
+            self.adopt_found();
+            self.reissue_if_due(unshown);
         }
-        pieces.retain(|subject, _| !self.ahead().overrides.lifted.contains(subject));
-        pieces.into_iter().for_each(|(subject, pieces)| self.adopt(subject, pieces));
         true
+    }
+
+    fn is_for_some_site(&self, piece: &Directive) -> bool {
+        piece.gateways().is_none_or(|mut gateways| gateways.any(|it| self.ledger().roster.post_of(it).is_some()))
+    }
+
+    fn adopt_found(&mut self) {
+        for subject in &self.overrides.found_lifts - &self.ahead().overrides.lifted {
+            self.adopt_lift(subject);
+        }
+        let mut pieces = BTreeMap::<_, Pieces>::new();
+        for directive in self.overrides.found.values().filter(|it| !self.ahead().overrides.knows(it)) {
+            pieces.entry(directive.subject).or_default().insert(directive.piece.clone());
+        }
+        pieces.into_iter().for_each(|(subject, pieces)| self.adopt(subject, pieces));
+    }
+
+    /// The field may have lifted overrides that no manifest would end, or manifests from a log that is lost.
+    fn reissue_if_due(&mut self, unshown: BTreeSet<Subject>) {
+        let (number, seen) = (self.ahead().numbering.number, self.overrides.number_seen);
+        if (!unshown.is_empty() || seen > number) && self.has_issued(number) {
+            self.log_override(
+                Vec::new(),
+                OverrideStep::Reissue(unshown.into_iter().take(MOST_LIFTED_BY_NAME).collect(), seen),
+            );
+        }
     }
 
     pub(super) fn adopt(&mut self, subject: Subject, pieces: Pieces) {
@@ -66,8 +104,8 @@ impl Keeper {
         let line = (!self.ahead().overrides.in_force.contains_key(&subject)).then_some(line);
         let left = until_unix_s.map(|until| Duration::from_secs(until).saturating_sub(self.clock.wall));
         let ends = left.map(|left| self.clock.time.saturating_add(left));
-        let saved = SavedOverride { terms, since_unix_s, ends, pieces, as_of: Revision(0) };
-        self.log_override(Vec::new(), OverrideStep::Add(subject, saved, line));
+        let saved = SavedOverride { terms, since_unix_s, ends, pieces, as_of: Revision(0), saved: None };
+        self.log_override(Vec::new(), OverrideStep::Adopt(subject, saved, line));
     }
 
     /// The gateways have obeyed it, so to list the override as in force would mislead.

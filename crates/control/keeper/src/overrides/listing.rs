@@ -59,9 +59,10 @@ impl Keeper {
 
     pub(crate) fn overrides_in_force(&self) -> BTreeMap<Subject, &Override> {
         let (saved, found) = (&self.ledger().overrides, &self.overrides.found);
-        let unsaved = found.values().filter_map(|directive| Some((directive.subject, &*directive.piece()?.of)));
+        let unsaved = found.values().map(|directive| (directive.subject, &*directive.piece.of));
         let all = unsaved.chain(saved.in_force.iter().map(|(&subject, it)| (subject, &*it.terms)));
-        all.filter(|(subject, _)| !saved.lifted.contains(subject) && !found.contains_key(&subject.lift())).collect()
+        all.filter(|(subject, _)| !saved.lifted.contains(subject) && !self.overrides.found_lifts.contains(subject))
+            .collect()
     }
 
     pub(crate) fn bounds(&self) -> Bounds {
@@ -71,7 +72,7 @@ impl Keeper {
 
     fn pieces_of(&self, subject: Subject) -> impl Iterator<Item = &Arc<Piece>> {
         let saved = self.ledger().overrides.in_force.get(&subject).into_iter().flat_map(|it| &it.pieces);
-        saved.chain(self.overrides.found.range(subject.pieces()).filter_map(|(_, directive)| directive.piece()))
+        saved.chain(self.overrides.found.range(subject.pieces()).map(|(_, directive)| &directive.piece))
     }
 
     /// Has the controller on this board ask the gateways. `None` if no such override is in force.

@@ -2,7 +2,8 @@
 //!
 //! `requests` judges and logs them, `lifting` says which a lift ends, `covering` finds their devices on another thread, and
 //! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of,
-//! `reclaiming` does so where the seal no longer counts, `listing` is for operators, and `assurance` says if that is whole.
+//! `reclaiming` does so where the seal no longer counts, `naming` is for permits and manifests, `listing` is for operators, and
+//! `assurance` says if that is whole.
 //! `growing` weighs what a deploy adds to them, and `overruling` finds the facts that they defeat.
 
 mod adopting;
@@ -11,6 +12,7 @@ mod covering;
 mod growing;
 mod lifting;
 mod listing;
+mod naming;
 mod overruling;
 mod reclaiming;
 mod requests;
@@ -18,15 +20,16 @@ mod spreading;
 mod terms;
 mod unsaved;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use assurance::LeadersWord;
 pub use covering::{Census, CensusJob, CoverJob, Covered};
 pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
+pub use naming::Names;
 pub use overruling::{HOW_TO_OVERRULE, overruled_anew};
 use poletop_plan::Revision;
-use poletop_plan::directive::{Directive, DirectiveId};
+use poletop_plan::directive::{Directive, DirectiveId, Subject};
 
 use self::spreading::Spreading;
 use crate::ledger::{Ledger, OverrideStep, Step};
@@ -42,6 +45,10 @@ pub struct OverrideDesk {
     unreadable: Option<Revision>,
     /// What the field has, and the ledger may lack.
     found: BTreeMap<DirectiveId, Directive>,
+    /// The same of lifts.
+    found_lifts: BTreeSet<Subject>,
+    /// The highest number that any manifest of its slices is known to have.
+    number_seen: u64,
     /// Whether that is to be compared with the ledger again.
     must_review_found: bool,
     spreading: Spreading,

@@ -36,7 +36,7 @@ impl Overrides {
 impl Keeper {
     /// `own` are the devices that the ledger gives the gateway, or says that it holds.
     pub(crate) fn reclaim(&mut self, directive: &Directive, gateway: NodeId, own: &BTreeSet<DeviceName>) {
-        let (Some(piece), logged) = (directive.piece(), &self.ahead().overrides) else { return };
+        let (piece, logged) = (&directive.piece, &self.ahead().overrides);
         let fits = postcard::experimental::serialized_size(&piece.of).is_ok_and(|it| it <= MOST_BYTES_OF_TERMS);
         let Some((subject, terms)) = logged.place_for(directive.subject, &piece.of).filter(|_| fits) else { return };
         let saved = logged.in_force.get(&subject);

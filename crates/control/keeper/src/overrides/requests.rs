@@ -15,6 +15,7 @@ use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 pub(super) const MOST_IN_FORCE: usize = 10_000;
 const UNREADABLE: &str =
     "it cannot read the last deploy to find the devices that overrides cover, so it gives no permits. Deploy again";
+const LIFT_AWAITS_A_PLAN: &str = "warning: saved changes have been lost, so gateways will obey this lift only after a deploy, a rollback or a restore\n";
 const LIFTED_SINCE: &str =
     "warning: this has been lifted since, and is NOT in force. To give it again, make a new request, with no --id\n";
 
@@ -93,7 +94,8 @@ impl Keeper {
             _ if !self.is_leader() => self.submit_override(ticket, request),
             (_, Some(reason), _) => self.refuse((ticket, request), reason),
             (.., Change::Lift { name, force, ids, .. }) => match self.to_lift(&request, (name, *force, ids)) {
-                Ok((subjects, warnings)) => {
+                Ok((subjects, mut warnings)) => {
+                    warnings.extend(self.ledger().loss.map(|_| LIFT_AWAITS_A_PLAN));
                     let which = self.which_of_several(name, &subjects);
                     let naming = |line: Record| Record { what: line.what + &which, ..line };
                     self.log_for(ticket, &request, warnings, |line| OverrideStep::Lift(subjects, line.map(naming)))
@@ -163,12 +165,7 @@ impl Keeper {
         if gained.is_none() && self.ahead().overrides.in_force.values().any(|it| it.may_lack_devices_of(as_of)) {
             self.alarm_once(UNREADABLE.to_owned());
         }
-        // Each is spread as it is saved, and a lower bound must follow the upper ones that it yields to.
-        let mut gained = Vec::from_iter(gained.into_iter().flatten().filter(|_| !is_void));
-        gained.sort_by_key(|(subject, _)| {
-            self.ahead().overrides.in_force.get(subject).map(|it| it.terms.allowed.at_least)
-        });
-        for (subject, pieces) in gained {
+        for (subject, pieces) in gained.into_iter().flatten().filter(|_| !is_void) {
             if let Some(saved) = self.ahead().overrides.in_force.get(&subject) {
                 let more = SavedOverride { terms: saved.terms.clone(), pieces, as_of, ..**saved };
                 self.log_override(Vec::new(), OverrideStep::Add(subject, more, None));
@@ -191,9 +188,10 @@ impl Keeper {
     fn log_new(&mut self, ticket: Ticket, request: &Request, pieces: Pieces, as_of: Revision) {
         let subject = request.subject();
         let ends = request.lifetime().map(|lifetime| self.clock.time.saturating_add(lifetime));
-        let saved =
-            SavedOverride { terms: terms_of(&pieces), since_unix_s: self.clock.wall.as_secs(), ends, pieces, as_of };
-        self.log_for(ticket, request, String::new(), |line| OverrideStep::Add(subject, saved, line));
+        let (terms, since_unix_s) = (terms_of(&pieces), self.clock.wall.as_secs());
+        let saved = SavedOverride { terms, since_unix_s, ends, pieces, as_of, saved: None };
+        let step = if matches!(request.change, Change::Stop { .. }) { OverrideStep::Adopt } else { OverrideStep::Add };
+        self.log_for(ticket, request, String::new(), |line| step(subject, saved, line));
     }
 
     fn log_for(

@@ -1,15 +1,15 @@
-//! Every keeper seals the overrides and lifts that it knows to be saved, and gives them to the controller on its board.
+//! Every keeper seals the overrides that it knows to be saved, and gives them to the controller on its board.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use poletop_controller::Instant;
-use poletop_plan::directive::{Content, Directive, DirectiveId, Subject};
+use poletop_plan::directive::{Directive, DirectiveId, Subject};
 use poletop_plan::overrides::Piece;
 use poletop_plan::permit::ForGateways;
 use poletop_plan::{NodeId, Revision};
 
-use super::last_deploy;
+use super::{Names, last_deploy};
 use crate::ledger::Overrides;
 use crate::{Action, Keeper, TICK};
 
@@ -19,13 +19,11 @@ const SEALS_IN_A_TICK: usize = 128;
 #[derive(Default)]
 pub struct Spreading {
     /// The ledger's, when the rest was last brought up to date, with its number of revocations and its last deploy.
-    followed: Arc<Overrides>,
+    names: Names,
     generation: u64,
     deploy: Revision,
     /// Whether some of them may lack devices of that deploy.
     is_outdated: bool,
-    /// Their pieces by gateway. Those under `None` are for all.
-    listed: BTreeMap<Option<NodeId>, BTreeSet<DirectiveId>>,
     /// The pieces that the controller has been given, or that wait to be sealed.
     given: BTreeSet<DirectiveId>,
     /// Of the stops that were passed on unsaved, those whose senders gave a deadline.
@@ -35,7 +33,7 @@ pub struct Spreading {
 }
 
 impl Spreading {
-    /// A stop or a lift is one seal, and must not wait for an override of thousands.
+    /// A stop is one seal, and must not wait for an override of thousands.
     fn give(&mut self, directive: Directive) {
         if directive.gateways().is_none() {
             let stops = self.unsealed.iter().take_while(|it| it.is_a_stop()).count();
@@ -45,10 +43,17 @@ impl Spreading {
         }
     }
 
-    pub fn give_once(&mut self, id: DirectiveId, piece: Directive) {
+    fn give_once(&mut self, id: DirectiveId, piece: Directive) {
         if self.given.insert(id) {
             self.give(piece);
         }
+    }
+
+    /// The controller has it from elsewhere, and is to know that it is saved.
+    pub fn give_back(&mut self, id: DirectiveId, piece: Directive) {
+        self.given.remove(&id);
+        self.unsealed.retain(|other| *other != piece);
+        self.give_once(id, piece);
     }
 
     pub fn offer_until(&mut self, stop: Subject, deadline: Option<Instant>) {
@@ -63,41 +68,16 @@ impl Spreading {
         self.unsealed.retain(|directive| directive.subject != subject);
     }
 
-    pub fn give_lift(&mut self, subject: Subject) {
-        self.forget(subject);
-        self.give(Directive { subject, generation: self.generation, content: Content::Lift });
-    }
-
     fn follow(&mut self, overrides: &Arc<Overrides>, generation: u64, deploy: Revision) {
-        let before = std::mem::replace(&mut self.followed, overrides.clone());
+        let (before, none) = (self.names.followed.clone(), Overrides::default());
+        self.names.follow(overrides);
         let is_sealed_afresh = std::mem::replace(&mut self.generation, generation) != generation;
         (self.deploy, self.is_outdated) =
             (deploy, overrides.in_force.values().any(|it| it.may_lack_devices_of(deploy)));
-        let ended = Vec::from_iter(before.in_force.keys().filter(|it| !overrides.in_force.contains_key(it)));
-        if is_sealed_afresh || !ended.is_empty() {
-            self.listed.retain(|_, ids| {
-                ids.retain(|id| !is_sealed_afresh && overrides.in_force.contains_key(&id.subject));
-                !ids.is_empty()
-            });
-        }
-        for &subject in ended {
-            if overrides.lifted.contains(&subject) {
-                self.give_lift(subject);
-            }
-        }
-        for (&subject, saved) in &overrides.in_force {
-            let known = before.in_force.get(&subject).filter(|_| !is_sealed_afresh);
-            if known.is_some_and(|known| Arc::ptr_eq(known, saved)) {
-                continue;
-            }
-            for piece in saved.pieces.iter().filter(|&piece| known.is_none_or(|known| !known.pieces.contains(piece))) {
-                let directive = Directive { subject, generation, content: Content::Override(piece.clone()) };
-                let id = directive.id();
-                for gateway in directive.gateways().map_or(vec![None], |named| named.map(Some).collect()) {
-                    self.listed.entry(gateway).or_default().insert(id);
-                }
-                self.give_once(id, directive);
-            }
+        before.in_force.keys().filter(|it| overrides.lifted.contains(it)).for_each(|&subject| self.forget(subject));
+        for (subject, saved, piece) in overrides.pieces_since(if is_sealed_afresh { &none } else { &before }) {
+            let directive = Directive { subject, generation, saved: saved.saved, piece: piece.clone() };
+            self.give_once(directive.id(), directive);
         }
     }
 }
@@ -108,36 +88,23 @@ impl Keeper {
         let (spreading, ledger) = (&self.overrides.spreading, self.ledger());
         !spreading.is_outdated
             && spreading.deploy == last_deploy(ledger)
-            && Arc::ptr_eq(&spreading.followed, &ledger.overrides)
+            && Arc::ptr_eq(&spreading.names.followed, &ledger.overrides)
     }
 
-    /// The same for this deploy, or else there is no hope of that.
-    pub(crate) fn has_spread_overrides_for(&self, deploy: Revision) -> bool {
-        let covers_it = |all: &Overrides| !all.in_force.values().any(|it| it.may_lack_devices_of(deploy));
-        covers_it(&self.ledger().overrides) && (self.outside.is_some() || covers_it(&self.overrides.spreading.followed))
-            || self.overrides.unreadable >= Some(deploy)
-    }
-
-    /// Whether the controller has been given each piece that the ledger has.
-    pub(crate) fn has_sealed_every_directive(&self) -> bool {
-        let spreading = &self.overrides.spreading;
-        spreading.unsealed.is_empty() && Arc::ptr_eq(&spreading.followed, &self.ledger().overrides)
+    /// The same for these and this deploy, or else there is no hope of that.
+    pub(crate) fn have_been_covered(&self, all: &Overrides, deploy: Revision) -> bool {
+        !all.in_force.values().any(|it| it.may_lack_devices_of(deploy)) || self.overrides.unreadable >= Some(deploy)
     }
 
     /// For its permit.
-    pub(crate) fn directives_for(&self, gateway: NodeId) -> Vec<DirectiveId> {
-        [None, Some(gateway)]
-            .iter()
-            .filter_map(|it| self.overrides.spreading.listed.get(it))
-            .flatten()
-            .copied()
-            .collect()
+    pub(crate) fn digest_of_overrides_for(&self, gateway: NodeId) -> u64 {
+        self.overrides.spreading.names.digest_for(gateway)
     }
 
     /// If no leader has saved it by the time that this keeper leads, it does so itself.
     pub(super) fn pass_on_unsaved(&mut self, subject: Subject, piece: Arc<Piece>) {
         if !self.ledger().overrides.lifted.contains(&subject) {
-            let directive = Directive { subject, generation: self.generation(), content: Content::Override(piece) };
+            let directive = Directive { subject, generation: self.generation(), saved: None, piece };
             self.overrides.found.insert(directive.id(), directive.clone());
             self.overrides.spreading.give_once(directive.id(), directive);
         }
@@ -149,19 +116,9 @@ impl Keeper {
         for (stop, _) in Vec::from_iter(self.overrides.spreading.deadlines.extract_if(.., |_, &mut by| by <= now)) {
             let logged = &self.ahead().overrides;
             if !logged.in_force.contains_key(&stop) && !logged.lifted.contains(&stop) {
-                self.overrides.found.retain(|id, _| id.subject != stop || id.is_a_lift());
+                self.overrides.found.retain(|id, _| id.subject != stop);
                 self.overrides.spreading.forget(stop);
                 self.actions.push_back(Action::SendToGateways(ForGateways::Recall(stop)));
-            }
-        }
-    }
-
-    /// Seals afresh those of these lifts that are saved. Any other was a thief's, or is lost.
-    pub fn handle_void_lifts(&mut self, subjects: Vec<Subject>) {
-        let spreading = &mut self.overrides.spreading;
-        for subject in subjects {
-            if spreading.followed.lifted.contains(&subject) {
-                spreading.give_lift(subject);
             }
         }
     }
@@ -174,7 +131,7 @@ impl Keeper {
     pub(super) fn spread_overrides(&mut self) {
         let (ledger, generation, followed) = (self.ledger(), self.generation(), &self.overrides.spreading);
         let (overrides, deploy) = (ledger.overrides.clone(), last_deploy(ledger));
-        let is_followed = Arc::ptr_eq(&followed.followed, &overrides)
+        let is_followed = Arc::ptr_eq(&followed.names.followed, &overrides)
             && (followed.generation, followed.deploy) == (generation, deploy);
         if self.outside.is_none() && !is_followed {
             self.keep_forgotten_overrides(&overrides);
@@ -185,7 +142,7 @@ impl Keeper {
 
     /// A new era may lack some that this keeper has spread. Its controller would not report those, since it had them from here.
     fn keep_forgotten_overrides(&mut self, now: &Overrides) {
-        let before = self.overrides.spreading.followed.clone();
+        let before = self.overrides.spreading.names.followed.clone();
         for (&subject, saved) in before.in_force.iter().filter(|(subject, _)| !now.in_force.contains_key(subject)) {
             saved.pieces.iter().for_each(|piece| self.pass_on_unsaved(subject, piece.clone()));
         }

@@ -304,8 +304,14 @@ impl Cluster {
                 }
                 stock.extend(slices.slices().iter().map(|slice| (slice.label.site, slice.clone())));
                 let slices = Vec::from_iter(stock.values().cloned());
-                let first = self.plans.entry(revision).or_insert_with(|| slices.clone());
-                assert!(*first == slices, "two plans for revision {revision}");
+                // A manifest also says what has been saved since.
+                let plan = Vec::from_iter(slices.iter().map(|it| SealedSlice { manifest: None, ..it.clone() }));
+                assert!(
+                    slices.iter().all(|it| it.manifest().is_some()),
+                    "a slice of revision {revision} has no manifest"
+                );
+                let first = self.plans.entry(revision).or_insert_with(|| plan.clone());
+                assert!(*first == plan, "two plans for revision {revision}");
                 self.boards[at].published = revision;
                 self.pushes.extend(push.then_some((self.now, at, revision)));
             }

@@ -1,11 +1,12 @@
 //! Overrides, stops and lifts at the keepers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::directive::Directive;
+use poletop_plan::manifest::Manifest;
 use poletop_plan::permit::{ForGateways, PermitRequest};
-use poletop_plan::{DeviceName, NodeId};
+use poletop_plan::{DeviceName, SiteId};
 
 use crate::bench::{Cluster, seconds};
 use crate::operator::{CURTAIL, deploy, grid, grid_with, put};
@@ -69,13 +70,36 @@ impl Cluster {
         sealed.flatten().map(|it| it.directive.clone()).collect()
     }
 
-    /// Whether the gateway's next permit lists a piece which bounds the inverter.
+    /// The last that any keeper has made for each site with gateways.
+    fn manifests(&self) -> BTreeMap<SiteId, Manifest> {
+        let made = self
+            .for_gateways
+            .iter()
+            .filter_map(|it| if let ForGateways::Manifests(all) = it { Some(all) } else { None });
+        let all = made.flatten().map(|it| (it.manifest.site, Manifest::clone(&it.manifest)));
+        all.filter(|(_, it)| it.gateways != Manifest::digest_of(&[])).collect()
+    }
+
+    /// Whether no site's manifest names it, and those of its gateways end it.
+    fn has_ended(&self, piece: &Directive) -> bool {
+        let (all, is_for_all) = (self.manifests(), piece.gateways().is_none());
+        all.values().all(|it| it.ends(piece) || !is_for_all && !it.names(piece.subject))
+            && all.values().any(|it| it.ends(piece))
+    }
+
+    /// The pieces that the manifests name for the gateway. Its permit must agree.
+    fn in_force_under(&mut self, permit: &poletop_plan::permit::Permit) -> Vec<Directive> {
+        self.run_for(seconds(3));
+        let named = BTreeSet::from_iter(self.manifests().values().flat_map(|it| it.pieces_for(permit.gateway)));
+        let its = self.directives().into_iter().filter(|it| named.contains(&it.name()) && it.is_for(permit.gateway));
+        let its = BTreeMap::from_iter(its.map(|it| (it.name(), it)));
+        assert_eq!(permit.in_force().overrides, Directive::digest_of(its.keys().copied()));
+        its.into_values().collect()
+    }
+
     fn binds(&mut self, gateway: &str, inverter: &str) -> bool {
-        let (listed, device) =
-            (self.permit(gateway).directives().to_vec(), DeviceName { table: "inverter".into(), id: inverter.into() });
-        let its =
-            self.directives().into_iter().filter(|it| listed.contains(&it.id()) && it.is_for(NodeId::of(gateway)));
-        its.filter_map(|it| it.piece().cloned()).any(|piece| piece.bounds(&device, "limit"))
+        let (permit, device) = (self.permit(gateway), DeviceName { table: "inverter".into(), id: inverter.into() });
+        self.in_force_under(&permit).iter().any(|it| it.piece.bounds(&device, "limit"))
     }
 
     fn show_them(&mut self, found: &[Directive]) {
@@ -243,7 +267,7 @@ fn a_device_that_joins_the_row_is_covered_and_one_that_leaves_stays_covered() {
     let mut cluster = Cluster::of(3);
     cluster.save(tag("wo-12", "feeder/f1"));
     assert!(cluster.binds("bus/f1b5", "f1i1"));
-    assert_eq!(cluster.permit("bus/f4b2").directives(), []);
+    assert_eq!(cluster.permit("bus/f4b2").in_force().overrides, 0);
     cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,", "f1i1,f4b2,") + "new,f1b5,5\n"));
     assert!(cluster.binds("bus/f1b5", "new") && cluster.binds("bus/f4b2", "f1i1"));
     assert!(!cluster.binds("bus/f4b2", "f4i13"));
@@ -255,7 +279,7 @@ fn the_keepers_lift_it_when_its_time_is_up_even_under_another_leader() {
     cluster.save(bound("wo-12", "limit", "0", "inverter/f1i1", Some(30)));
     let (saved, leader) = (cluster.now, cluster.with_role(Role::Leader));
     cluster.crash(leader);
-    assert!(cluster.run_until(seconds(40), |cluster| cluster.directives().iter().any(|it| it.id().is_a_lift())));
+    assert!(cluster.run_until(seconds(40), |cluster| cluster.has_ended(&cluster.directives()[0])));
     assert!((seconds(29)..seconds(32)).contains(&(cluster.now - saved)));
     cluster.run_for(seconds(1));
     assert_eq!(cluster.history().pop().unwrap(), "lift wo-12, whose time is up");
@@ -299,39 +323,67 @@ fn a_restore_lifts_none_and_brings_none_back() {
     cluster.lose_every_disk(seconds(10));
     cluster.save(restore(&backup));
     assert_eq!(cluster.overrides(), ["ended", "kept"]);
+    let [lifted, later] =
+        ["ended", "later"].map(|name| in_the_field.iter().find(|it| it.piece.of.name == name).unwrap());
+    assert!(cluster.manifests().values().all(|it| !it.ends(later)));
+    cluster.boards.iter_mut().filter_map(|it| it.keeper.as_mut()).for_each(|it| it.handle_lifted(vec![lifted.subject]));
     cluster.show_them(&in_the_field);
     assert_eq!(cluster.overrides(), ["kept", "later"]);
-    let lifts = BTreeSet::from_iter(cluster.directives().iter().map(Directive::id).filter(|id| id.is_a_lift()));
-    assert_eq!(lifts.len(), 1);
+    assert!(cluster.has_ended(lifted));
 }
 
 #[test]
-fn a_piece_that_comes_back_after_its_lift_is_answered_with_the_lift() {
+fn a_stop_that_comes_back_after_any_number_of_later_lifts_is_ended_again() {
     let mut cluster = Cluster::of(3);
-    cluster.save(stop());
-    let old = cluster.directives();
-    cluster.save(lift("stop"));
+    for _ in 0..70 {
+        cluster.save(stop());
+        cluster.save(lift("stop"));
+    }
     cluster.run_for(seconds(1));
-    cluster.for_gateways.clear();
-    cluster.show_them(&old);
-    assert_eq!(BTreeSet::from_iter(cluster.directives().iter().map(Directive::id)), [old[0].subject.lift()].into());
-    assert!(cluster.overrides().is_empty());
+    let (first, last) = (cluster.directives().remove(0), cluster.directives().pop().unwrap());
+    assert_eq!([&first, &last].map(|it| cluster.has_ended(it)), [false, true]);
+    cluster.show_them(std::slice::from_ref(&first));
+    assert!(cluster.has_ended(&first) && cluster.overrides().is_empty());
 }
 
 #[test]
-fn a_void_lift_is_sealed_afresh_only_if_it_was_saved() {
+fn a_lift_is_in_the_manifests_that_follow_a_revocation() {
     let mut cluster = Cluster::of(3);
-    cluster.save(stop());
-    let lifted = cluster.directives()[0].subject;
-    cluster.save(lift("stop"));
+    for change in [stop(), tag("wo-11", "feeder/f1"), lift("stop"), lift("wo-11"), tag("wo-12", "feeder/f1")] {
+        cluster.save(change);
+    }
+    cluster.run_for(seconds(1));
+    let pieces = cluster.directives();
+    cluster.for_gateways.clear();
+    cluster.save(Change::Revoke { controller: "p1".into() });
+    cluster.run_for(seconds(3));
+    assert!(!cluster.manifests().is_empty());
+    assert!(pieces.iter().all(|it| cluster.has_ended(it) == (it.piece.of.name != "wo-12")));
+}
+
+#[test]
+fn an_override_and_its_lift_bring_new_manifests_only_to_their_own_sites() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(tag("wo-11", "feeder/f2"));
+    for change in [tag("wo-12", "inverter/f1i1"), lift("wo-12")] {
+        cluster.run_for(seconds(3));
+        cluster.for_gateways.clear();
+        cluster.save(change);
+        cluster.run_for(seconds(3));
+        assert_eq!(cluster.manifests().len(), 1);
+    }
+}
+
+#[test]
+fn manifests_from_a_lost_log_are_outranked_whatever_their_numbers() {
+    let mut cluster = Cluster::of(3);
     cluster.save(tag("wo-12", "feeder/f1"));
-    cluster.run_for(seconds(1));
-    let (both, leader) = (Vec::from_iter(cluster.directives().iter().map(|it| it.subject)), cluster.settle(3));
-    cluster.for_gateways.clear();
-    cluster.boards[leader].keeper.as_mut().unwrap().handle_void_lifts(both);
-    cluster.run_for(seconds(1));
-    assert_eq!(Vec::from_iter(cluster.directives().iter().map(Directive::id)), [lifted.lift()]);
-    assert_eq!(cluster.overrides(), ["wo-12"]);
+    let leader = cluster.settle(3);
+    for number in [1 << 40, u64::MAX] {
+        cluster.boards[leader].keeper.as_mut().unwrap().handle_numbered(number);
+        cluster.run_for(seconds(3));
+        assert!(cluster.manifests().values().all(|it| (1 << 40) < it.number && it.number < u64::MAX));
+    }
 }
 
 #[test]
@@ -491,12 +543,13 @@ fn a_stop_that_was_given_with_no_leader_keeps_its_time_and_its_operator_whoever_
 }
 
 impl Cluster {
-    /// As a gateway whose pieces have seals that no longer count. Says how many pieces its permit lists.
+    /// As a gateway whose pieces have seals that no longer count. Says how many pieces are then in force for it.
     fn tell_of(&mut self, pieces: &[Directive], gateway: &str, signer: &str) -> usize {
         self.permit(gateway);
         let mut inventory = self.inventory(gateway, signer);
         inventory.as_mut().unwrap().overrides = pieces.to_vec();
-        self.ask_once(gateway, PermitRequest { inventory, ..at_a_start() }).unwrap().directives().len()
+        let permit = self.ask_once(gateway, PermitRequest { inventory, ..at_a_start() }).unwrap();
+        self.in_force_under(&permit).len()
     }
 }
 
@@ -513,7 +566,7 @@ fn a_lost_override_whose_seal_no_longer_counts_is_saved_for_its_gateways_own_dev
         assert_eq!(cluster.tell_of(&pieces, OLD, OLD), 1);
         assert_eq!(cluster.tell_of(&pieces, OLD, OLD), 1);
         assert_eq!(cluster.overrides(), [name]);
-        assert!(cluster.permit(NEW).directives().is_empty());
+        assert!(cluster.permit(NEW).in_force().overrides == 0);
         cluster.save(lift(name));
         assert_eq!(cluster.tell_of(&pieces, OLD, OLD), 0);
     }

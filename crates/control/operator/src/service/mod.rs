@@ -124,7 +124,8 @@ impl Keeper for Service {
     fn deliver_from_the_field(&self, news: FromTheField) {
         match news {
             FromTheField::Found(found) => _ = self.inputs.offer(Input::Found(found)),
-            FromTheField::VoidLifts(subjects) => _ = self.inputs.offer(Input::VoidLifts(subjects)),
+            FromTheField::Lifted(subjects) => _ = self.inputs.offer(Input::Lifted(subjects)),
+            FromTheField::Numbered(number) => _ = self.inputs.offer(Input::Numbered(number)),
             FromTheField::Revocations(shown) => _ = self.inputs.offer(Input::Revocations(shown)),
             FromTheField::Question(number) => _ = self.inputs.offer(Input::Question(number)),
             FromTheField::Save(save) => _ = self.inputs.offer(Input::SaveSeen(save)),

@@ -1,55 +1,57 @@
-//! Carries directives from the keepers' boards to each area's depots, on to the hosts, and to the gateways.
+//! Carries directives and manifests from the keepers' boards to each area's depots, on to the hosts, and to the gateways.
 //!
-//! They also go back up, so that keepers who have lost one, or never saved it, are told of it. A controller keeps them only in
-//! memory: after a restart it is offered them from both sides. `headcount` gathers the gateways' confirmations.
+//! They also go back up, so that keepers who have lost an override or a lift, or never saved a stop, are told of it. A controller
+//! stores those of its own sites, and after a restart is offered them from both sides. `headcount` gathers the gateways' confirmations.
 
 mod headcount;
+mod manifests;
 mod returning;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use headcount::Headcounts;
+use manifests::{SiteManifests, Verdict};
 use poletop_plan::directive::{Directive, DirectiveId, FromTheField, Headcount, SealedDirective, Subject};
-use poletop_plan::{KeyId, Label, NodeId, SealedSlice, Signatures};
-use poletop_protocol::Message;
+use poletop_plan::manifest::{CheckedManifest, SealedManifest};
+use poletop_plan::permit::Handover;
+use poletop_plan::{KeyId, Label, NodeId, Revision, Revocations, SealedSlice, Signatures, SiteId};
 use poletop_protocol::directives::catching_up::CatchingUp;
-use poletop_protocol::directives::{
-    DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, MOST_OFFERED, TURN, ask_for_lifts,
-};
+use poletop_protocol::directives::{Checked, DirectiveTalk, Directives, Given, HeadcountTalk, Held, LAST_TURN, TURN};
 use poletop_protocol::link::Sender;
-use poletop_protocol::timing::LEASE;
 use returning::Returning;
 
 use crate::outside::Outside;
 use crate::schedules::Courier;
 use crate::stock::{Stock, first_stops};
-use crate::{Action, Instant};
+use crate::{Action, Instant, StoredDirectives};
 
-const SEALED_LIFTS_KEPT: usize = 256;
 /// A controller that is short of memory still takes so many pieces, since one may be a stop.
 const PIECES_ALWAYS_TAKEN: usize = 256;
 
+#[derive(Default)]
 pub struct Carrier {
     directives: Directives,
+    manifests: SiteManifests,
     headcounts: Headcounts,
-    pub returning: Returning,
-    /// Those that the keeper on this board may not know of.
+    returning: Returning,
+    /// The pieces that the keeper on this board may not know to be here.
     found: BTreeSet<DirectiveId>,
-    /// Pieces with only a lower bound that have come only from below. An old disk's may have been lifted, so they go only up.
-    unvouched: BTreeSet<DirectiveId>,
+    /// The overrides that manifests have ended, until that keeper has said that it knows.
+    lifted: BTreeSet<Subject>,
     /// On a keeper's board, the peers that did not answer at the last look.
     silent: BTreeSet<NodeId>,
-    next_look: Instant,
+    next_look: Option<Instant>,
     /// Only the leader's board looks up addresses as a matter of course. These have been looked up for a directive.
     sought: BTreeSet<NodeId>,
     /// They are addressed at once and by themselves, since they may come by the thousand. All are reviewed at the next round.
     new_pieces: BTreeSet<DirectiveId>,
-    has_had_new_pieces: bool,
-    /// Each peer whose slices or bundles wait for it to take its pieces, with the first and the last of its present run of replies.
-    awaited: BTreeMap<NodeId, Option<(Instant, Instant)>>,
+    has_had_news: bool,
     has_new_peers: bool,
     has_a_new_asker: bool,
+    /// What it last gave the disk, and whether that may be out of date.
+    stored: BTreeSet<DirectiveId>,
+    must_store: bool,
 }
 
 /// Some peers, and a slice that has their addresses.
@@ -90,61 +92,78 @@ fn has_lost_its_depots(label: &Label, silent: &BTreeSet<NodeId>) -> bool {
     first_stops(label).iter().all(|depot| silent.contains(depot))
 }
 
-impl Default for Carrier {
-    fn default() -> Carrier {
-        let (directives, headcounts) = (Directives::new(SEALED_LIFTS_KEPT), Headcounts::default());
-        Carrier {
-            directives,
-            headcounts,
-            returning: Returning::default(),
-            found: BTreeSet::new(),
-            unvouched: BTreeSet::new(),
-            silent: BTreeSet::new(),
-            sought: BTreeSet::new(),
-            next_look: Instant::LONG_AGO,
-            new_pieces: BTreeSet::new(),
-            has_had_new_pieces: false,
-            awaited: BTreeMap::new(),
-            has_new_peers: false,
-            has_a_new_asker: false,
-        }
-    }
-}
-
 impl Carrier {
+    /// The disk's are not checked again, or a certificate that has expired would lift them.
+    pub fn new(StoredDirectives { pieces, manifests }: StoredDirectives) -> Carrier {
+        let mut carrier = Carrier::default();
+        pieces.into_iter().for_each(|held| carrier.add_piece(held, None));
+        manifests.into_iter().for_each(|manifest| carrier.add_manifest(manifest));
+        carrier.found.clone_from(&carrier.new_pieces);
+        carrier
+    }
+
+    fn add_piece(&mut self, held: Held, from: Option<NodeId>) {
+        self.new_pieces.insert(held.sealed.directive.id());
+        self.directives.add(held, from);
+    }
+
+    /// One that has come with its slice.
+    pub fn add_manifest(&mut self, manifest: CheckedManifest) {
+        self.manifests.add(manifest, None, &mut self.directives);
+    }
+
     /// From the keeper on this board.
     pub fn spread(&mut self, all: Vec<SealedDirective>, seals: &dyn Signatures, out: &Outside) {
         for sealed in all {
-            let id = sealed.directive.id();
-            self.found.remove(&id);
-            self.unvouched.remove(&id);
-            self.new_pieces.extend((!id.is_a_lift()).then_some(id));
+            self.found.remove(&sealed.directive.id());
             let sealer = KeyId { holder: out.me, generation: sealed.key_generation(seals) };
-            self.directives.add(Held { sealed, sealer }, None, out.now);
-            // Its lift has come first, as it may after a restore.
-            if !id.is_a_lift() && self.directives.get(id).is_none() {
-                self.directives.take_out_lift(id.subject);
-                self.found.insert(id.subject.lift());
-            }
+            self.add_piece(Held { sealed, sealer }, None);
         }
     }
 
+    /// The same.
+    pub fn spread_manifests(&mut self, all: Vec<SealedManifest>, seals: &dyn Signatures, out: &Outside) {
+        all.into_iter().for_each(|sealed| self.add_manifest(sealed.as_sealed_by(out.me, seals)));
+    }
+
+    /// The keeper on this board has these lifts.
+    pub fn note_lifts(&mut self, saved: &[Subject]) {
+        saved.iter().for_each(|subject| _ = self.lifted.remove(subject));
+    }
+
     /// The keeper on this board has forgotten this stop.
-    pub fn recall(&mut self, stop: Subject, now: Instant) {
+    pub fn recall(&mut self, stop: Subject) {
         let taken = BTreeSet::from_iter(self.directives.pieces_at_peers(stop));
-        self.directives.discard(|id, _| stop.pieces().contains(&id) && !taken.contains(&id), now);
+        let untaken = self.directives.pieces_of(stop).map(Directive::id).filter(|id| !taken.contains(id));
+        self.directives.forget(&untaken.collect());
         self.found.extend(taken);
+    }
+
+    pub fn hear_the_leader(&mut self, question: u64, handover: Handover, stock: &Stock, out: &Outside) {
+        self.returning.hear_the_leader(question, handover, (stock, &self.manifests), out);
     }
 
     pub fn begin_headcount(&mut self, headcount: Headcount, stock: &Stock, out: &Outside) {
         self.headcounts.begin(headcount, &self.directives, stock, out);
     }
 
-    /// A gateway may now have other hosts or depots, and a sealer may be revoked.
-    pub fn note_new_slices(&mut self, stock: &Stock, now: Instant) {
+    /// A gateway may now have other hosts or depots.
+    pub fn note_new_slices(&mut self) {
         self.has_new_peers = true;
         self.sought.clear();
-        self.directives.discard(|_, sealer| stock.revocations.bars(sealer), now);
+    }
+
+    pub fn distrust(&mut self, revocations: &Revocations) {
+        let barred = self.directives.held().filter(|(_, held)| revocations.bars(held.sealer));
+        self.directives.forget(&barred.map(|(id, _)| id).collect());
+        self.manifests.retain(|manifest| !revocations.bars(manifest.sealer));
+    }
+
+    /// This controller no longer keeps these.
+    pub fn leave(&mut self, sites: &[SiteId], stock: &Stock) {
+        if !sites.is_empty() && stock.published().next().is_none() {
+            self.manifests.retain(|manifest| !sites.contains(&manifest.site));
+        }
     }
 
     /// A gateway that has lost its disk knows none of its hosts yet, so whichever controller it reaches offers what is for it.
@@ -153,7 +172,7 @@ impl Carrier {
         self.returning.handle_connected(peer);
         self.has_new_peers |= !is_gateway;
         let its = self.directives.pieces().filter(|(_, piece)| is_gateway && piece.is_for(peer));
-        for id in Vec::from_iter(its.map(|(id, _)| id).filter(|id| !self.unvouched.contains(id))) {
+        for id in Vec::from_iter(its.map(|(id, _)| id)) {
             self.directives.owe(peer, id, LAST_TURN / 2, out.now);
         }
     }
@@ -169,80 +188,28 @@ impl Carrier {
         if let DirectiveTalk::CatchingUp(talk) = talk {
             if let CatchingUp::Question(_) = talk {
                 self.directives.hurry(from, out.now);
-                // It must be owed all that is for it before it has a reply.
+                // It cannot meet the reply until it has all that is for it.
                 self.has_a_new_asker |=
                     self.has_new_peers || !self.returning.is_asked_by(from) && stock.is_bypassing(from);
             }
             return self.returning.hear(sender, talk, stock, out);
         }
-        if let (DirectiveTalk::Stock { .. }, Some(replies)) = (&talk, self.awaited.get_mut(&from)) {
-            *replies = Some((replies.map_or(out.now, |(first, _)| first), out.now));
-        }
-        let is_from_above = !sender.is_gateway
-            && stock.published().next().is_none()
-            && (!stock.sources.is_depot() || stock.sources.keepers().contains(&from));
-        self.hear_of_lower_bounds(sender, &talk, is_from_above, out);
-        let Some(sealed) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
-        let id = sealed.directive.id();
-        if !id.is_a_lift() && out.memory.is_short() && self.directives.pieces().nth(PIECES_ALWAYS_TAKEN).is_some() {
-            return;
-        }
-        let Some(held) = Held::check(from, sealed, (seals, &stock.revocations), &mut out.links) else {
-            out.counters.forged += 1;
-            return;
-        };
-        if !id.is_a_lift() || self.directives.pieces_of(id.subject).next().is_some() {
-            self.found.insert(id);
-        }
-        self.unvouched.extend((!is_from_above && held.sealed.directive.has_no_upper_bound()).then_some(id));
-        self.directives.add(held, Some(from), out.now);
-        self.new_pieces.extend((!id.is_a_lift()).then_some(id));
-    }
-
-    /// An offer from above vouches for one. A controller asks for that by saying that it lacks the piece.
-    fn hear_of_lower_bounds(&mut self, from: Sender, talk: &DirectiveTalk, is_from_above: bool, out: &mut Outside) {
-        match talk {
-            DirectiveTalk::Offer(ids) if is_from_above => {
-                self.new_pieces.extend(ids.iter().filter(|id| self.unvouched.remove(id)));
-            }
-            DirectiveTalk::Stock { lacks, .. } if !from.is_gateway => {
-                let is_sound = |id: &DirectiveId| {
-                    self.directives.get(*id).is_some_and(Directive::has_no_upper_bound) && !self.unvouched.contains(id)
-                };
-                let asked = lacks.iter().copied().filter(|id| !self.directives.owes(from.id, id.subject));
-                let sound = Vec::from_iter(asked.filter(is_sound));
-                if !sound.is_empty() {
-                    out.links.send(from.id, Message::Directives(DirectiveTalk::Offer(sound)));
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn ask_about_lower_bounds(&mut self, stock: &Stock, out: &mut Outside) {
-        self.unvouched.retain(|&id| self.directives.get(id).is_some());
-        let lacks = Vec::from_iter(self.unvouched.iter().copied().take(MOST_OFFERED));
-        let sources = stock.sources.upstream().iter().chain(stock.sources.keepers());
-        for peer in
-            BTreeSet::from_iter(sources.copied().filter(|&it| !lacks.is_empty() && out.links.heard(it).is_some()))
+        let Some(given) = self.directives.hear(from, talk, out.now, &mut out.links) else { return };
+        if matches!(given, Given::Piece(_))
+            && out.memory.is_short()
+            && self.directives.pieces().nth(PIECES_ALWAYS_TAKEN).is_some()
         {
-            out.links.send(peer, Message::Directives(DirectiveTalk::Stock { has: Vec::new(), lacks: lacks.clone() }));
+            return;
         }
-    }
-
-    pub fn warning_for(&self, gateway: NodeId) -> Option<Message> {
-        self.directives.owed_piece(gateway).map(|id| Message::Directives(DirectiveTalk::Owed(id)))
-    }
-
-    /// A slice or a bundle must not overtake an override that was saved before it. But a backlog of those holds nothing up for long.
-    pub fn holds_back_changes_to(&mut self, peer: NodeId, out: &Outside) -> bool {
-        if self.directives.owed_piece(peer).is_none() {
-            return false;
+        match given.check(from, (seals, &stock.revocations), &mut out.links) {
+            Some(Checked::Piece(held)) => {
+                self.found.insert(held.sealed.directive.id());
+                self.add_piece(held, Some(from));
+            }
+            Some(Checked::Manifest(it)) if out.memory.is_short() && stock.lacks(it.site, Revision(0)) => {}
+            Some(Checked::Manifest(it)) => self.manifests.add(it, Some(from), &mut self.directives),
+            None => out.counters.forged += 1,
         }
-        if !self.awaited.contains_key(&peer) || out.round.is_some() {
-            self.directives.hurry(peer, out.now);
-        }
-        self.awaited.entry(peer).or_default().is_none_or(|(first, last)| last < first + LEASE)
     }
 
     pub fn hear_headcount(&mut self, sender: Sender, talk: HeadcountTalk, stock: &Stock, out: &mut Outside) {
@@ -250,86 +217,120 @@ impl Carrier {
     }
 
     /// Works out afresh who is owed what, if that may have changed. Gives those whose addresses must first be looked up.
-    pub fn review(&mut self, stock: &Stock, out: &Outside) -> Vec<Strangers> {
+    pub fn review(&mut self, stock: &Stock, out: &mut Outside) -> Vec<Strangers> {
         let (is_a_keepers, mut has_lost_a_peer) = (stock.published().next().is_some(), false);
-        if is_a_keepers && out.now >= self.next_look {
+        if is_a_keepers && self.next_look.is_none_or(|due| due <= out.now) {
             let before = std::mem::replace(&mut self.silent, self.directives.silent_peers().collect());
-            (has_lost_a_peer, self.next_look) = (!self.silent.is_subset(&before), out.now + TURN);
+            (has_lost_a_peer, self.next_look) = (!self.silent.is_subset(&before), Some(out.now + TURN));
         }
         // Slices may change many times a second, and a keeper's board has all of them to look through.
         let is_all_due = self.has_a_new_asker
             || has_lost_a_peer
             || self.has_new_peers && !is_a_keepers
-            || (self.has_new_peers || self.has_had_new_pieces) && out.round.is_some();
-        let mut ids = std::mem::take(&mut self.new_pieces);
-        ids.retain(|&id| self.directives.get(id).is_some());
-        self.has_had_new_pieces |= !ids.is_empty();
-        if is_all_due {
-            (self.has_had_new_pieces, self.has_new_peers, self.has_a_new_asker) = (false, false, false);
-            ids = self.directives.pieces().map(|(id, _)| id).collect();
+            || (self.has_new_peers || self.has_had_news) && out.round.is_some();
+        let (mut pieces, sites) = (std::mem::take(&mut self.new_pieces), self.manifests.review(&mut self.directives));
+        if !is_all_due && pieces.is_empty() && sites.is_empty() {
+            return Vec::new();
         }
-        self.address(ids, stock, out)
+        (self.has_had_news, self.must_store) = (!is_all_due, true);
+        if is_all_due {
+            (self.has_new_peers, self.has_a_new_asker) = (false, false);
+        }
+        if is_all_due || !sites.is_empty() {
+            pieces = self.directives.pieces().map(|(id, _)| id).collect();
+        }
+        self.end_pieces(&pieces, &sites, stock);
+        self.tell_of_the_highest_number(&sites, stock, out);
+        pieces.retain(|&id| self.directives.knows(id));
+        self.address(&pieces, |site| is_all_due || sites.contains(&site), stock, out)
     }
 
     pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
-        self.renew_lifts(stock, out);
-        if out.round.is_some() {
-            self.ask_about_lower_bounds(stock, out);
-        }
-        self.awaited.retain(|&peer, replies| {
-            replies.take_if(|&mut (_, last)| last + LEASE < out.now);
-            self.directives.owed_piece(peer).is_some()
-        });
-        let held_back = || self.unvouched.iter().filter_map(|&id| self.directives.get(id));
-        let is_owed = |peer| self.directives.owed(peer).is_some() || held_back().any(|it| it.is_for(peer));
-        self.returning.advance(stock, courier, is_owed, out);
+        self.returning.advance((stock, &self.manifests), courier, out);
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);
         if out.round.is_some() && !self.found.is_empty() {
-            self.found.retain(|&id| self.directives.get(id).is_some());
+            self.found.retain(|&id| self.directives.knows(id));
             let found = self.found.iter().filter_map(|&id| self.directives.get(id).cloned()).collect();
             out.actions.push_back(Action::FromTheField(FromTheField::Found(found)));
         }
+        if out.round.is_some() && !self.lifted.is_empty() {
+            out.actions.push_back(Action::FromTheField(FromTheField::Lifted(self.lifted.iter().copied().collect())));
+        }
+        if out.round.is_some() && std::mem::take(&mut self.must_store) {
+            self.store(stock, out);
+        }
     }
 
-    /// Asks upstream, and any keeper on this board, for its own void lifts and for those that its peers have asked for.
-    fn renew_lifts(&mut self, stock: &Stock, out: &mut Outside) {
-        let mut lifts = self.directives.poll_void_lifts(out.now).map_or(Vec::new(), |(own, _)| own);
-        if out.round.is_some() {
-            lifts.extend(self.directives.take_lifts_asked_for());
-        }
-        if lifts.is_empty() {
-            return;
-        }
-        // A question ends at a keeper's board, or it could go round for ever.
-        if stock.published().next().is_some() {
-            let subjects = lifts.iter().map(|lift| lift.subject).collect();
-            out.actions.push_back(Action::FromTheField(FromTheField::VoidLifts(subjects)));
-        } else {
-            for &peer in stock.sources.upstream() {
-                ask_for_lifts(peer, &lifts, &mut out.links);
+    fn addressed(&self, pieces: &BTreeSet<DirectiveId>) -> Addressed {
+        Addressed::of(pieces.iter().filter_map(|&id| Some((id, self.directives.get(id)?))))
+    }
+
+    /// Drops those of these pieces that any site's manifests end. The keepers must hear of any that a new one knows nothing of.
+    fn end_pieces(&mut self, pieces: &BTreeSet<DirectiveId>, news: &BTreeSet<SiteId>, stock: &Stock) {
+        let (addressed, mut ended, mut unknown) = (self.addressed(pieces), BTreeSet::new(), BTreeSet::new());
+        for slice in stock.published().chain(stock.current()).filter(|it| !pieces.is_empty() && !it.gateways.is_empty())
+        {
+            let its = addressed.to(&slice.gateways);
+            let manifests = if its.is_empty() { Vec::new() } else { self.manifests.speaking_for(slice) };
+            for (id, piece) in its.into_iter().filter_map(|id| Some((id, self.directives.get(id)?))) {
+                match Verdict::of(piece, &manifests) {
+                    Verdict::Ended => _ = ended.insert(id),
+                    Verdict::Unknown if news.contains(&slice.label.site) => _ = unknown.insert(id),
+                    Verdict::Unknown | Verdict::Named => {}
+                }
             }
         }
+        self.lifted.extend(ended.iter().map(|id| id.subject).filter(|_| stock.published().next().is_some()));
+        self.directives.forget(&ended);
+        if !unknown.is_empty() {
+            self.directives.doubt_that_peers_have(&unknown);
+            self.found.append(&mut unknown);
+        }
     }
 
-    /// Works out who is owed each of these pieces.
-    fn address(&mut self, all: BTreeSet<DirectiveId>, stock: &Stock, out: &Outside) -> Vec<Strangers> {
-        let mut all_strangers = Vec::new();
-        if all.is_empty() {
+    fn tell_of_the_highest_number(&self, sites: &BTreeSet<SiteId>, stock: &Stock, out: &mut Outside) {
+        let published = stock.published().filter(|slice| !sites.is_empty() && sites.contains(&slice.label.site));
+        let highest = published.map(|slice| self.manifests.summary(slice).version.number).max();
+        out.actions.extend(highest.filter(|&it| it > 0).map(|it| Action::FromTheField(FromTheField::Numbered(it))));
+    }
+
+    fn store(&mut self, stock: &Stock, out: &mut Outside) {
+        let addressed = Addressed::of(self.directives.pieces());
+        let manifests = Vec::from_iter(stock.current().flat_map(|it| self.manifests.of(it.label.site)).cloned());
+        let pieces = stock.current().flat_map(|slice| addressed.to(&slice.gateways));
+        let ids = BTreeSet::from_iter(pieces.chain(manifests.iter().map(|it| it.id())));
+        if ids != self.stored {
+            let pieces =
+                self.directives.held().filter(|(id, _)| ids.contains(id)).map(|(_, held)| held.clone()).collect();
+            out.actions.push_back(Action::StoreDirectives(StoredDirectives { pieces, manifests }));
+            self.stored = ids;
+        }
+    }
+
+    /// Works out who is owed each of these pieces, and the manifests of the sites that are due.
+    fn address(
+        &mut self,
+        pieces: &BTreeSet<DirectiveId>,
+        is_due: impl Fn(SiteId) -> bool,
+        stock: &Stock,
+        out: &Outside,
+    ) -> Vec<Strangers> {
+        let (me, addressed, mut all_strangers) = (out.me, self.addressed(pieces), Vec::new());
+        if pieces.is_empty() && self.directives.manifest_ids().next().is_none() {
             return all_strangers;
         }
-        let (me, addressed) = (
-            out.me,
-            Addressed::of(all.difference(&self.unvouched).filter_map(|&id| Some((id, self.directives.get(id)?)))),
-        );
+        let manifests_of =
+            |site| BTreeSet::from_iter(self.manifests.of(site).filter(|_| is_due(site)).map(|it| it.id()));
         let mut owe = |peers: &[NodeId], ids: &BTreeSet<DirectiveId>, wait| {
             for &peer in peers.iter().filter(|&&peer| peer != me) {
                 ids.iter().for_each(|&id| self.directives.owe(peer, id, wait, out.now));
             }
         };
         for slice @ SealedSlice { label, gateways, .. } in stock.published() {
-            let (ids, wait) = (addressed.to(gateways), if stock.is_pushing() { Duration::ZERO } else { TURN });
+            let ids = &addressed.to(gateways) | &manifests_of(label.site);
+            let wait = if stock.is_pushing() { Duration::ZERO } else { TURN };
             let askers = label.hosts.iter().copied().filter(|&host| self.returning.is_asked_by(host));
             owe(&Vec::from_iter(askers), &ids, wait);
             let hosts = has_lost_its_depots(label, &self.silent).then_some((&label.hosts[..], Duration::ZERO));
@@ -341,19 +342,24 @@ impl Carrier {
                 all_strangers.extend((!strangers.is_empty()).then(|| (strangers, slice.clone())));
             }
         }
+        let mut upward = pieces.clone();
         for SealedSlice { label, gateways, .. } in stock.current() {
+            let manifests = manifests_of(label.site);
             // Hosts offer them to each other too, in case one has lost its depots.
-            owe(&label.hosts, &addressed.to(gateways), turn_among(&label.depots, me).unwrap_or(LAST_TURN));
+            owe(
+                &label.hosts,
+                &(&addressed.to(gateways) | &manifests),
+                turn_among(&label.depots, me).unwrap_or(LAST_TURN),
+            );
             if let Some(wait) = turn_among(&label.hosts, me) {
-                gateways.iter().for_each(|&gateway| owe(&[gateway], &addressed.to(&[gateway]), wait));
+                gateways.iter().for_each(|&gateway| owe(&[gateway], &(&addressed.to(&[gateway]) | &manifests), wait));
             }
+            upward.extend(manifests);
         }
         // Those that poll a keeper's board are the depots, even before it has a plan, and the poles that have lost theirs.
         owe(&Vec::from_iter(stock.pollers()), &addressed.to(&[]), LAST_TURN / 2);
-        owe(stock.sources.upstream(), &(&all & &self.unvouched), Duration::ZERO);
-        owe(stock.sources.upstream(), &all, LAST_TURN);
         let in_touch = stock.sources.keepers().iter().copied().filter(|&keeper| out.links.heard(keeper).is_some());
-        owe(&Vec::from_iter(in_touch), &all, LAST_TURN);
+        owe(&Vec::from_iter(in_touch.chain(stock.sources.upstream().iter().copied())), &upward, LAST_TURN);
         all_strangers
     }
 }

@@ -1,19 +1,19 @@
 //! A gateway that returns to service asks whether it has missed an override, a slice or a schedule. So may its host have.
 //!
-//! A controller therefore replies only on the leader's word, and only once the asker has acknowledged all that it is owed.
-//! Nothing here is decided by a time-out. [`poletop_protocol::directives::catching_up`] has the messages.
+//! A controller therefore replies only on the leader's word, which names the site's manifest. The asker then waits until it has all
+//! of that. [`poletop_protocol::directives::catching_up`] has the messages.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_plan::NodeId;
 use poletop_plan::directive::FromTheField;
+use poletop_plan::manifest::Summary;
 use poletop_plan::permit::Handover;
-use poletop_protocol::directives::catching_up::{
-    ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions, SavedRevisions,
-};
+use poletop_plan::{NodeId, SiteId};
+use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, LONGEST_ASKING_GAP, Questions, Rows, Vouched};
 use poletop_protocol::link::Sender;
 
+use super::manifests::SiteManifests;
 use crate::outside::Outside;
 use crate::schedules::Courier;
 use crate::stock::Stock;
@@ -27,24 +27,32 @@ const QUESTIONS_FOR_DEPOTS: usize = 2;
 const QUESTIONS_FOR_LEADERLESS_DEPOTS: usize = 8;
 /// Of one asker's. Beyond so many, its latest takes the place of the one before.
 const MOST_OPEN_QUESTIONS: usize = 4;
+/// A gateway is told at once what the leader said, if it said that in reply to a question of no longer ago than this.
+const VOUCHED_FOR: Duration = Duration::from_secs(1);
+
+type Kept<'a> = (&'a Stock, &'a SiteManifests);
+
+/// On the leader's board: the manifest of each site that the peer is to keep, even if its slice has yet to begin.
+fn saved_for(peer: NodeId, (stock, manifests): Kept) -> Vec<(SiteId, Summary)> {
+    stock.published_to(peer).map(|slice| (slice.label.site, manifests.summary(slice))).collect()
+}
 
 #[derive(Default)]
 pub struct Returning {
     questions: Questions,
+    /// When each was first asked, for as long as that is of use.
+    asked: BTreeMap<u64, Instant>,
     /// How many have gone to its depots with no word of the leader's.
     unanswered: usize,
     /// The latest question that has had a reply, from upstream or from the keeper on this board.
-    reply: (u64, SavedRevisions),
-    /// The latest whose reply covered schedules too.
-    whole: u64,
-    /// The latest whose reply said when the rows of those had [settled](CatchingUp::rows_settled), with that time.
+    reply: (u64, Vouched),
+    /// The latest whose reply said when the rows of those had [settled](Rows), with that time.
     rows_settled: Option<(u64, Instant)>,
     /// The latest that this board's keeper has replied to as the leader, and whether it had a plan.
     led: (u64, bool),
-    /// When it last heard [`CatchingUp::Wait`], any word of no leader, and [`CatchingUp::OnlyFollowers`].
+    /// When it last heard [`CatchingUp::Wait`], and [`CatchingUp::NoLeader`].
     put_off: Option<Instant>,
     leaderless: Option<Instant>,
-    followers: Option<Instant>,
     askers: BTreeMap<NodeId, Asker>,
 }
 
@@ -72,65 +80,65 @@ impl Returning {
 
     pub fn hear(&mut self, from: Sender, talk: CatchingUp, stock: &Stock, out: &mut Outside) {
         let is_upstream = stock.sources.upstream().contains(&from.id) || stock.sources.keepers().contains(&from.id);
-        let (is_whole, settled) = (!matches!(talk, CatchingUp::ReplyButForSchedules(..)), talk.rows_settled(out.now));
         match talk {
             CatchingUp::Question(theirs) => {
-                self.hear_a_question(from.id, from.is_gateway || stock.is_depot_of(from.id, out.me), theirs, out.now)
+                let vouched = self.vouched(out.now).filter(|_| from.is_gateway);
+                let is_below = from.is_gateway || stock.is_depot_of(from.id, out.me);
+                self.hear_a_question(from.id, is_below, (theirs, vouched), out.now)
             }
             CatchingUp::Wait if is_upstream => (self.put_off, self.unanswered) = (Some(out.now), 0),
-            CatchingUp::NoLeader | CatchingUp::OnlyFollowers if is_upstream => {
-                self.followers = matches!(talk, CatchingUp::OnlyFollowers).then_some(out.now).or(self.followers);
+            CatchingUp::NoLeader if is_upstream => {
                 let is_news = self.leaderless.replace(out.now).is_none_or(|at| out.now - at >= SILENCE);
                 self.askers.values_mut().for_each(|asker| asker.needs_word |= is_news && asker.is_below);
             }
-            CatchingUp::Reply(question, saved)
-            | CatchingUp::ReplyButForSchedules(question, saved)
-            | CatchingUp::ReplyAsRowsSpread(question, saved, _)
-                if is_upstream && self.questions.was_asked(question) =>
-            {
-                if saved.iter().flatten().any(|&(site, revision)| stock.lacks(site, revision)) {
+            CatchingUp::Reply(question, saved, rows) if is_upstream && self.questions.was_asked(question) => {
+                if saved.iter().flatten().any(|(site, it)| stock.lacks(*site, it.version.revision)) {
                     stock.poll(from.id, out);
                 }
-                self.take_a_reply(question, saved, is_whole, settled);
+                self.take_a_reply(question, saved, rows.settled(out.now));
             }
             _ => {}
         }
     }
 
     /// The keeper on this board has led since that question.
-    pub fn hear_the_leader(&mut self, question: u64, handover: Handover, stock: &Stock, out: &Outside) {
+    pub fn hear_the_leader(&mut self, question: u64, handover: Handover, kept: Kept, out: &Outside) {
         let Handover::Done { has_a_plan } = handover else {
             self.put_off = Some(out.now);
             return;
         };
         self.led = self.led.max((question, has_a_plan));
-        self.take_a_reply(question, has_a_plan.then(|| stock.saved_for(out.me)), true, Some(Instant::LONG_AGO));
+        self.take_a_reply(question, has_a_plan.then(|| saved_for(out.me, kept)), Some(Instant::LONG_AGO));
     }
 
-    fn take_a_reply(&mut self, question: u64, saved: SavedRevisions, is_whole: bool, settled: Option<Instant>) {
+    fn take_a_reply(&mut self, question: u64, saved: Vouched, settled: Option<Instant>) {
         self.rows_settled = self.rows_settled.max(settled.map(|at| (question, at)));
-        self.whole = self.whole.max(if is_whole { question } else { 0 });
         if question > self.reply.0 {
             (self.reply, self.unanswered) = ((question, saved), 0);
         }
     }
 
-    fn hear_a_question(&mut self, from: NodeId, is_below: bool, theirs: u64, now: Instant) {
+    /// The question of its own that the leader has just replied to in full, if there is one.
+    fn vouched(&self, now: Instant) -> Option<u64> {
+        let (question, _) = self.rows_settled?;
+        self.asked.get(&question).is_some_and(|&at| now - at < VOUCHED_FOR).then_some(question)
+    }
+
+    fn hear_a_question(&mut self, from: NodeId, is_below: bool, (theirs, vouched): (u64, Option<u64>), now: Instant) {
         let stranger = Asker { is_below, heard: now, open: Vec::new(), settled: (0, 0), needs_word: !is_below };
         let asker = self.askers.entry(from).or_insert(stranger);
         (asker.is_below, asker.heard) = (is_below, now);
         asker.needs_word |= !asker.open.is_empty();
         if theirs > asker.open.last().unwrap_or(&asker.settled).0 {
-            asker.open.truncate(MOST_OPEN_QUESTIONS - 1);
-            asker.open.push((theirs, self.questions.fresh()));
+            asker.open.truncate(if vouched.is_some() { 0 } else { MOST_OPEN_QUESTIONS - 1 });
+            asker.open.push((theirs, vouched.unwrap_or_else(|| self.questions.fresh())));
         } else if asker.open.is_empty() {
             // The reply was lost.
             asker.open.push(asker.settled);
         }
     }
 
-    /// An asker that `is_owed` an override or a lift has its reply once it has acknowledged that.
-    pub fn advance(&mut self, stock: &Stock, courier: &Courier, is_owed: impl Fn(NodeId) -> bool, out: &mut Outside) {
+    pub fn advance(&mut self, kept @ (stock, _): Kept, courier: &Courier, out: &mut Outside) {
         self.askers.retain(|_, asker| out.now - asker.heard < SILENCE);
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| out.now - at < SILENCE);
         let (is_put_off, is_leaderless) =
@@ -141,30 +149,25 @@ impl Returning {
             let due = asker.open.partition_point(|&(_, ours)| ours <= known);
             must_ask |= due < asker.open.len();
             must_ask_upstream |= due < asker.open.len() && asker.is_below;
-            if due > 0 && !is_owed(id) {
+            if due > 0 {
                 (asker.settled, asker.needs_word) = (asker.open[due - 1], false);
                 asker.open.drain(..due);
                 let saved = match asker.is_below {
-                    true => self.reply.1.as_ref().map(|saved| stock.concerning(id, saved)),
-                    false => self.led.1.then(|| stock.saved_for(id)),
+                    true => self.reply.1.as_ref().map(|saved| {
+                        saved
+                            .iter()
+                            .copied()
+                            .filter(|(site, it)| stock.may_concern(id, *site, it.version.revision))
+                            .collect()
+                    }),
+                    false => self.led.1.then(|| saved_for(id, kept)),
                 };
                 let (theirs, ours) = asker.settled;
-                let reply = if ours <= self.whole && !courier.owes(id) {
-                    let above = self.rows_settled.filter(|&(question, _)| ours <= question);
-                    let settled = above.map_or(Instant::NEVER, |(_, at)| at.max(courier.rows_settled(stock, out.me)));
-                    CatchingUp::whole_reply(theirs, saved, settled, out.now)
-                } else {
-                    CatchingUp::ReplyButForSchedules(theirs, saved)
-                };
-                out.links.send(id, reply.into());
-            } else if std::mem::take(&mut asker.needs_word) {
-                if due > 0 || is_put_off {
-                    out.links.send(id, CatchingUp::Wait.into());
-                } else if is_recent(self.followers) || !asker.is_below {
-                    out.links.send(id, CatchingUp::OnlyFollowers.into());
-                } else if is_leaderless {
-                    out.links.send(id, CatchingUp::NoLeader.into());
-                }
+                let above = self.rows_settled.filter(|&(question, _)| ours <= question && !courier.owes(id));
+                let settled = above.map_or(Instant::NEVER, |(_, at)| at.max(courier.rows_settled(stock, out.me)));
+                out.links.send(id, CatchingUp::Reply(theirs, saved, Rows::settled_at(settled, out.now)).into());
+            } else if std::mem::take(&mut asker.needs_word) && (is_put_off || is_leaderless || !asker.is_below) {
+                out.links.send(id, if is_put_off { CatchingUp::Wait } else { CatchingUp::NoLeader }.into());
             }
         }
         if !must_ask_upstream {
@@ -173,6 +176,9 @@ impl Returning {
         if must_ask {
             if self.questions.due(ASKING_GAP, &out.links) <= out.now {
                 let question = self.questions.ask(out.now);
+                // One that is repeated keeps its first time, since the reply may be to that.
+                self.asked.retain(|&other, &mut at| other == question || out.now - at < VOUCHED_FOR);
+                self.asked.entry(question).or_insert(out.now);
                 out.actions.push_back(Action::FromTheField(FromTheField::Question(question)));
                 if must_ask_upstream {
                     self.ask_upstream(question, stock, out);

@@ -64,8 +64,6 @@ pub struct Courier {
     offers: BTreeMap<NodeId, Vec<Offer>>,
     questions: BTreeMap<NodeId, Vec<Offer>>,
     outbox: BTreeMap<NodeId, Vec<Parcel>>,
-    /// Those whose parcels stay in that for now.
-    held_back: BTreeSet<NodeId>,
     /// The peer at which the last turn had to stop.
     stopped_at: Option<NodeId>,
 }
@@ -111,17 +109,6 @@ impl Courier {
         self.outbox.remove(&me).unwrap_or_default()
     }
 
-    pub fn hold_back(&mut self, mut must_wait: impl FnMut(NodeId) -> bool, out: &Outside) {
-        self.held_back = self.outbox.keys().copied().filter(|&peer| must_wait(peer)).collect();
-        // One that is gone needs only the last of each site, when it returns.
-        let is_gone = |&&peer: &&NodeId| out.links.heard(peer).is_none_or(|at| out.now - at > SAME_WANT);
-        for peer in self.held_back.iter().filter(|peer| out.round.is_some() && is_gone(peer)) {
-            let parcels = self.outbox.entry(*peer).or_default();
-            *parcels =
-                BTreeMap::from_iter(parcels.drain(..).map(|it| (it.slice.label.site, it))).into_values().collect();
-        }
-    }
-
     pub fn send(&mut self, ages: &Ages, out: &mut Outside) {
         for offer in self.offers.values_mut().chain(self.questions.values_mut()).flatten() {
             offer.age = ages.of((offer.site, offer.revision), out.now);
@@ -137,7 +124,7 @@ impl Courier {
         let stopped_at = self.stopped_at.take();
         let (first, mut sent) = (stopped_at.unwrap_or(NodeId(0)), 0);
         let peers = self.outbox.range(first..).chain(self.outbox.range(..first)).map(|(&to, _)| to);
-        for to in Vec::from_iter(peers.filter(|&to| to != out.me && !self.held_back.contains(&to))) {
+        for to in Vec::from_iter(peers.filter(|&to| to != out.me)) {
             if sent >= TURN_BYTES {
                 self.stopped_at = Some(to);
                 return out.wake_by(out.now + OVERLOADED);

@@ -213,11 +213,6 @@ impl Stock {
         self.is_pushing
     }
 
-    /// Until the next call, these peers are sent no slice.
-    pub fn hold_back(&mut self, must_wait: impl FnMut(NodeId) -> bool, out: &Outside) {
-        self.courier.hold_back(must_wait, out);
-    }
-
     pub fn pollers(&self) -> impl Iterator<Item = NodeId> {
         self.polled_with.keys().copied()
     }
@@ -226,19 +221,10 @@ impl Stock {
         self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
     }
 
-    /// On the leader's board: the revision of each slice that the peer is to keep, even if that has yet to begin.
-    pub fn saved_for(&self, peer: NodeId) -> Vec<(SiteId, Revision)> {
-        self.published_to(peer).map(version).collect()
-    }
-
-    /// Those of these slices that have this host or gateway, or that may have, since they are not here yet.
-    pub fn concerning(&self, peer: NodeId, slices: &[(SiteId, Revision)]) -> Vec<(SiteId, Revision)> {
+    /// Whether that slice has this host or gateway, or may have, since it is not here yet.
+    pub fn may_concern(&self, peer: NodeId, site: SiteId, revision: Revision) -> bool {
         let has_it = |slice: &SealedSlice| is_for(peer, slice) || slice.gateways.contains(&peer);
-        slices
-            .iter()
-            .copied()
-            .filter(|&(site, revision)| self.lacks(site, revision) || has_it(&self.kept[&site]))
-            .collect()
+        self.lacks(site, revision) || has_it(&self.kept[&site])
     }
 
     pub fn is_depot_of(&self, pole: NodeId, me: NodeId) -> bool {
@@ -401,7 +387,7 @@ impl Stock {
         self.published.values().flat_map(|slice| first_stops(&slice.label)).copied().collect()
     }
 
-    fn published_to(&self, keeper: NodeId) -> impl Iterator<Item = &SealedSlice> {
+    pub fn published_to(&self, keeper: NodeId) -> impl Iterator<Item = &SealedSlice> {
         self.published_for.get(&keeper).into_iter().flatten().map(|site| &self.published[site])
     }
 

@@ -54,6 +54,11 @@ fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
     }
 }
 
+fn sealed_with(slice: &Slice, operators: &[&poletop_plan::OperatorRevocation]) -> SealedSlice {
+    let seal = |_: &[u8]| "keeper".into();
+    slice.seal_with(operators, seal).with_manifest(&slice.seal(seal).manifest().unwrap())
+}
+
 fn sealed(sealer: &str, revision: u64, revocations: &[SignedRevocation]) -> SealedSlice {
     slice(revision, revocations).seal(|_| sealer.into())
 }
@@ -377,7 +382,7 @@ fn a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used
 fn with_bob(revision: u64, is_revoked: bool) -> SealedSlice {
     let bob = poletop_plan::OperatorRevocation { operator: "bob".into(), request: "1".into(), signature: Vec::new() };
     let slice = Slice { keepers: vec![id("keeper")], ..slice(revision, &[]) };
-    slice.seal_with(is_revoked.then_some(&bob).as_slice(), |_| "keeper".into())
+    sealed_with(&slice, is_revoked.then_some(&bob).as_slice())
 }
 
 /// A pole that has been off since bob was revoked, and is now given this slice.
@@ -449,7 +454,7 @@ fn revoking(operator: &str, site: &str, revision: u64) -> SealedSlice {
         poletop_plan::OperatorRevocation { operator: operator.into(), request: "1".into(), signature: Vec::new() };
     let mut slice = Slice { keepers: vec![id("keeper")], ..slice(revision, &[]) };
     slice.label.site = id(site).home_site();
-    slice.seal_with(&[&revoked], |_| "keeper".into())
+    sealed_with(&slice, &[&revoked])
 }
 
 #[test]
@@ -492,6 +497,7 @@ fn a_leader_sends_the_slices_of_a_large_grid_a_few_at_a_turn_and_each_once() {
                 gateways: [].into(),
                 assignments: [0; 32],
                 seal: [].into(),
+                manifest: None,
             }
         }))
     };

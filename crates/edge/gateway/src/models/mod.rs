@@ -4,6 +4,7 @@
 //! each flaw leaves one of those calls out.
 
 mod answers;
+mod manifests;
 mod permits;
 mod rows;
 

@@ -95,7 +95,9 @@ impl Board {
     /// Its silence is over, and it has no assignment: a host can give it the one that its disk would have had.
     fn start(boot: u64, synced: Saved) -> Board {
         let permits = Permits::new(NOW - Duration::from_secs(10), boot << 32, &crate::Saved::default());
-        let (outputs, assigned, backup, has_had_an_old_disk, coming, is_letting_go, with_driver) = Default::default();
+        let mut outputs = Outputs::default();
+        outputs.saves.whole_up_to = Revision(u64::MAX);
+        let (assigned, backup, has_had_an_old_disk, coming, is_letting_go, with_driver) = Default::default();
         let disk = outside(NOW, synced.clone()).disk;
         Board {
             permits,
@@ -149,8 +151,13 @@ impl Story {
     fn ask(&self, state: &mut State, at: usize, out: &Outside) -> Option<()> {
         let mut permits = state.gateways[at].permits.clone();
         permits.hear_summons(out);
-        let request =
-            permits.request(None, false, &crate::overrides::Overrides::new(&[], Instant(0)), &|_| Vec::new(), out)?;
+        let request = permits.request(
+            None,
+            false,
+            &crate::overrides::Overrides::new(NodeId(0), &Saved::default()),
+            &|_| Vec::new(),
+            out,
+        )?;
         let has_let_go =
             |&(holder, since): &(usize, u64)| holder == at && request.let_go.is_some_and(|it| it.number > since);
         if state.hold.as_ref().is_some_and(has_let_go) || self.has(Flaw::FreesWithoutTheHoldersWord) {

@@ -82,7 +82,7 @@ impl Outputs {
 
     #[cfg(test)]
     pub fn permit_all(&mut self, number: u64) {
-        self.number = number;
+        (self.number, self.saves.whole_up_to) = (number, Revision(u64::MAX));
         self.ports.iter_mut().for_each(|port| (port.right, port.writer.number) = (Right::Write, number));
     }
 

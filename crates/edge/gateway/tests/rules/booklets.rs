@@ -2,14 +2,14 @@
 
 use poletop_gateway::Source;
 use poletop_number::Number;
-use poletop_plan::schedule::{Booklet, Bundle, Edition, Entry, Row, ScheduleTalk, Timetable};
+use poletop_plan::schedule::{Booklet, Bundle, Edition, Entry, Row, ScheduleTalk, SealedBundle, Timetable};
 use poletop_plan::{DeviceName, Input, Revision};
 use poletop_protocol::Message;
 use poletop_protocol::timing::TICK;
 
 use crate::host::{GATEWAY, HOSTS, Plan, id, input, leased, revocation, seal_of};
 use crate::leases::limited;
-use crate::overrides::{at_most, lift};
+use crate::overrides::at_most;
 use crate::rig::{Answer, Rig, START, ms, set};
 
 /// Each inverter with its kW.
@@ -24,18 +24,33 @@ fn booklet(envelopes: Envelopes) -> Booklet {
     Booklet::of(&Vec::from_iter(envelopes.iter().map(entry)))
 }
 
+fn bundle(sealer: &str, planned: u64, save: u64, booklet: Booklet) -> SealedBundle {
+    let edition = Edition { generation: Revision(planned).generation(), save, planned: Revision(planned) };
+    let (site, gateways, booklets) = (id(HOSTS[0]).home_site(), [id(GATEWAY)].into(), vec![booklet]);
+    Bundle { site, hosts: Vec::new(), depots: Vec::new(), gateways, booklets }.seal(edition, seal_of(sealer))
+}
+
+fn scheduled(revision: u64) -> Plan {
+    let inputs = vec![Input { is_scheduled: true, ..input("envelope", &["kw"]) }];
+    Plan { inputs, ..Plan::new(revision, [leased("limit", 1.5)]) }
+}
+
 impl Rig {
     fn hand(&mut self, sealer: &str, planned: u64, save: u64, envelopes: Envelopes) {
-        self.hand_over(sealer, planned, save, 0, booklet(envelopes));
+        self.hand_over(sealer, planned, save, booklet(envelopes));
         self.wait(START);
     }
 
-    fn hand_over(&mut self, sealer: &str, planned: u64, save: u64, after: u64, booklet: Booklet) {
-        let edition = Edition { generation: Revision(planned).generation(), save, planned: Revision(planned) };
-        let (site, gateways, booklets) = (id(HOSTS[0]).home_site(), [id(GATEWAY)].into(), vec![booklet]);
-        let bundle = Bundle { site, hosts: Vec::new(), depots: Vec::new(), gateways, booklets };
-        let sealed = bundle.seal(edition, Revision(after), seal_of(sealer)).excerpt(0, self.hosts[0].booklet);
-        self.say(0, Message::Schedules(ScheduleTalk::Booklet(Box::new(sealed))));
+    /// With a manifest that names it, and the plan in force.
+    fn hand_over(&mut self, sealer: &str, planned: u64, save: u64, booklet: Booklet) {
+        let sealed = bundle(sealer, planned, save, booklet);
+        self.save(|manifest| manifest.bundle = Some(sealed.mark()));
+        self.send_rows(&sealed);
+    }
+
+    fn send_rows(&mut self, sealed: &SealedBundle) {
+        let booklet = sealed.excerpt(0, self.hosts[0].booklet);
+        self.say(0, Message::Schedules(ScheduleTalk::Booklet(Box::new(booklet))));
     }
 
     fn follows(&self, envelopes: Envelopes) -> bool {
@@ -75,7 +90,7 @@ fn a_malformed_timetable_is_not_taken_for_an_empty_one() {
     rig.hand("keeper", 1, 20, &[("i", 2.0)]);
     let mut entries = booklet(&[("i", 9.0)]).entries();
     entries[0].timetables[0].1 = postcard::from_bytes(&[3, 0, 2, 1]).unwrap();
-    rig.hand_over("keeper", 1, 21, 0, Booklet::of(&entries));
+    rig.hand_over("keeper", 1, 21, Booklet::of(&entries));
     rig.wait(START);
     assert!(rig.follows(&[("i", 2.0)]));
 }
@@ -83,18 +98,17 @@ fn a_malformed_timetable_is_not_taken_for_an_empty_one() {
 #[test]
 fn a_stream_of_saves_holds_back_neither_a_return_nor_a_lift() {
     for is_a_lift in [false, true] {
-        let inputs = vec![Input { is_scheduled: true, ..input("envelope", &["kw"]) }];
-        let mut rig = Rig::new(Plan { inputs, ..Plan::new(1, [leased("limit", 1.5)]) });
+        let mut rig = Rig::new(scheduled(1));
         rig.answer(0, [set(5.0)]);
         if is_a_lift {
-            rig.give(at_most(0.0));
+            rig.impose(at_most(0.0));
         } else {
             rig.wait(2 * START);
         }
         let values = Vec::from_iter((1..10).map(|save| {
-            rig.hand_over("keeper", 1, save, 0, booklet(&[("i", save as f64)]));
+            rig.hand_over("keeper", 1, save, booklet(&[("i", save as f64)]));
             if save == 1 {
-                rig.give(lift(1));
+                rig.lift(1);
             }
             rig.answer(0, Answer { age: ms(900), ..[set(5.0)].into() });
             rig.wait(ms(400));
@@ -114,8 +128,10 @@ fn rows_wait_for_a_change_that_was_saved_before_them_and_the_plan_that_it_replac
         rig.wait(TICK);
     }
     rig.written();
-    rig.hand_over("keeper", 2, 21, 2, booklet(&[("i", 5.0)]));
-    rig.hand_over("keeper", 3, 22, 3, booklet(&[("i", 6.0)]));
+    let saved =
+        [(2, 5.0), (3, 6.0)].map(|(planned, kw)| bundle("keeper", planned, 19 + planned, booklet(&[("i", kw)])));
+    saved.iter().for_each(|sealed| rig.send_rows(sealed));
+    (rig.keepers.saves.bundle, rig.keepers.saves.number) = (Some(saved[0].mark()), 9);
     rig.wait(TICK);
     assert!(rig.follows(&[("i", 0.0)]));
     rig.deploy(Plan::new(2, [leased("limit", 0.0)]));
@@ -126,4 +142,40 @@ fn rows_wait_for_a_change_that_was_saved_before_them_and_the_plan_that_it_replac
     rig.wait(TICK);
     rig.answer(0, [set(3.0)]);
     assert_eq!(rig.written(), [(3.0, Source::Rule)]);
+}
+
+#[test]
+fn a_plan_that_comes_ahead_of_earlier_rows_lowers_at_once_and_raises_only_when_they_have_come() {
+    let mut rig = Rig::new(scheduled(1));
+    rig.hand("keeper", 1, 20, &[("i", 9.0)]);
+    let compute = |rig: &mut Rig, kw| {
+        rig.wait(TICK);
+        rig.answer(0, [set(kw)]);
+        rig.last().value.to_f64()
+    };
+    assert_eq!((0..10).map(|_| compute(&mut rig, 4.0)).last(), Some(4.0));
+    let lower = bundle("keeper", 1, 21, booklet(&[("i", 5.0)]));
+    rig.save(|manifest| manifest.bundle = Some(lower.mark()));
+    rig.deploy(scheduled(2));
+    assert_eq!([3.0, 9.0].map(|kw| compute(&mut rig, kw)), [3.0, 3.0]);
+    rig.send_rows(&lower);
+    assert_eq!(compute(&mut rig, 5.0), 5.0);
+}
+
+#[test]
+fn rows_that_no_manifest_names_are_followed_only_if_the_leader_has_none_that_does() {
+    use poletop_plan::manifest::{Summary, Version};
+    use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
+    fn reply<const NUMBER: u64>(question: u64) -> Option<CatchingUp> {
+        let summary = Summary { version: Version { revision: Revision(1), number: NUMBER }, parts: 0 };
+        Some(CatchingUp::Reply(question, Some(vec![(id(HOSTS[0]).home_site(), summary)]), Rows::Settled))
+    }
+    for (reply, is_lost) in [(reply::<1> as fn(_) -> _, true), (reply::<2>, false), (|_| None, false)] {
+        let mut rig = Rig::new(scheduled(1));
+        rig.hosts.iter_mut().for_each(|host| host.reply_to_a_question = reply);
+        rig.save(|manifest| manifest.bundle = Some(bundle("keeper", 1, 20, booklet(&[("i", 9.0)])).mark()));
+        rig.send_rows(&bundle("keeper", 1, 21, booklet(&[("i", 2.0)])));
+        rig.wait(3 * START);
+        assert_eq!(rig.follows(&[("i", 2.0)]), is_lost);
+    }
 }

@@ -7,7 +7,7 @@ use poletop_protocol::timing::LEASE;
 
 use crate::host::{Plan, SURE, leased, output};
 use crate::leases::{limited, long_limited_to};
-use crate::overrides::{at_most, lift};
+use crate::overrides::at_most;
 use crate::rig::{Rig, START, ms, set};
 
 /// It leaves the gateway no duty.
@@ -39,11 +39,11 @@ fn a_stop_reaches_it_and_is_confirmed_and_lifted_whatever_the_disk() {
         let mut rig = long_dropped();
         rig.restart(if is_empty { Saved::default() } else { rig.disk.clone() });
         rig.wait(3 * START);
-        rig.give(at_most(0.0));
+        rig.impose(at_most(0.0));
         rig.wait(2 * LEASE);
         assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
         assert_eq!(rig.gateway.confirmed_overrides().count(), 1);
-        rig.give(lift(1));
+        rig.lift(1);
         rig.wait(2 * LEASE);
         assert_eq!((rig.equipment(), rig.is_driven), ([1.5, 1.5], false));
     }
@@ -52,7 +52,7 @@ fn a_stop_reaches_it_and_is_confirmed_and_lifted_whatever_the_disk() {
 #[test]
 fn an_override_that_allows_its_failsafe_is_confirmed_too() {
     let mut rig = long_dropped();
-    rig.give(at_most(2.0));
+    rig.impose(at_most(2.0));
     rig.wait(2 * LEASE);
     assert_eq!((rig.equipment(), rig.gateway.confirmed_overrides().count()), ([1.5, 1.5], 1));
 }

@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::directive::{Confirmation, DirectiveId};
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId};
 use poletop_plan::kept::{Declaration, Drops, SavedState, Series};
-use poletop_plan::permit::{Permit, PermitRequest, SealedPermits, SentCommand, Terms, number_at};
+use poletop_plan::manifest::{Manifest, SealedManifest};
+use poletop_plan::permit::{InForce, Permit, PermitRequest, SealedPermits, SentCommand, Standing, Terms, number_at};
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
     Assignments, Contact, DeviceName, Dropped, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind,
     Part, PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
 };
-use poletop_protocol::directives::catching_up::CatchingUp;
-use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
+use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
+use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
 use poletop_protocol::message::{Channel, Claim, Message, Note, Receipt, encode};
@@ -98,6 +99,10 @@ pub fn retiring_the_first_key_of(name: &str) -> SignedRevocation {
     SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
 }
 
+fn no_saves() -> Manifest {
+    Manifest::bare(id(HOSTS[0]).home_site(), Revision(0), &[id(GATEWAY)])
+}
+
 /// One scope's plan, which is named by its revision.
 #[derive(Clone)]
 pub struct Plan {
@@ -112,6 +117,8 @@ pub struct Plan {
     pub dropped: Vec<Dropped>,
     pub revocations: Vec<SignedRevocation>,
     pub drops: Drops,
+    /// All of its manifest but the slice.
+    pub saves: Manifest,
 }
 
 impl Plan {
@@ -129,6 +136,7 @@ impl Plan {
             dropped,
             revocations,
             drops,
+            saves: no_saves(),
         }
     }
 
@@ -141,6 +149,10 @@ impl Plan {
     pub fn after_a_drop(mut self, revision: u64, name: &str, columns: &[&str]) -> Plan {
         self.drops.extend([(Declaration::of(&device().table, name, columns.iter().copied()), Revision(revision))]);
         self
+    }
+
+    pub fn manifest(&self) -> SealedManifest {
+        Manifest { slices: vec![Revision(self.revision)], ..self.saves.clone() }.seal(seal_of(self.sealer))
     }
 
     pub fn sealed(&self) -> SealedAssignment {
@@ -162,8 +174,13 @@ impl Plan {
         let parts = Vec::from_iter((!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part)));
         let (dropped, drops) = ([(self.gateway.into(), self.dropped.clone())].into(), self.drops.clone());
         let slice = Slice { label, parts, dropped, neighbours, keeps, keepers, revocations, drops, contacts };
-        let sealed = slice.seal(seal_of(self.sealer));
+        let sealed = slice.seal_with(&[], seal_of(self.sealer)).with_manifest(&self.manifest());
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
+    }
+
+    /// Its assignment with no manifest, as earlier releases stored them.
+    pub fn as_first_stored(&self) -> (Vec<u8>, Vec<[u8; 32]>, [u8; 32], Vec<u8>) {
+        postcard::from_bytes(&postcard::to_stdvec(&self.sealed()).unwrap()).unwrap()
     }
 
     pub fn message(&self) -> Message {
@@ -188,7 +205,8 @@ pub struct Keepers {
     pub drops: Drops,
     pub states: Vec<SavedState>,
     pub commands: Vec<SentCommand>,
-    pub directives: Vec<DirectiveId>,
+    /// What is in force besides the plan.
+    pub saves: Manifest,
     /// The pieces that they have been told of in any request that drew a permit.
     pub weighed: BTreeSet<DirectiveId>,
     /// The last request that reached them.
@@ -212,10 +230,19 @@ impl Keepers {
             drops: Drops::default(),
             states: Vec::new(),
             commands: Vec::new(),
-            directives: Vec::new(),
+            saves: no_saves(),
             weighed: BTreeSet::new(),
             request: None,
             last_granted: None,
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        let overrides = Directive::digest_of(self.saves.pieces_for(id(GATEWAY)));
+        match (self.is_assigned, self.saves.number) {
+            (false, _) => Standing::Unassigned,
+            (true, 0) => Standing::Assigned,
+            (true, number) => Standing::Under(InForce { number, overrides, booklet: None }),
         }
     }
 
@@ -244,7 +271,7 @@ impl Keepers {
             series: self.series,
             revision,
             terms,
-            standing: poletop_plan::permit::Standing::of(self.is_assigned, self.directives.clone()),
+            standing: self.standing(),
             hosts: self.hosts.clone(),
             states: self.states.iter().filter(|it| !self.drops.voids(it)).cloned().collect(),
             commands: self.commands.clone(),
@@ -313,7 +340,7 @@ impl Host {
             record: record::Kept::default(),
             keeps_a_record: true,
             record_bytes: Vec::new(),
-            reply_to_a_question: |number| Some(CatchingUp::Reply(number, None)),
+            reply_to_a_question: |number| Some(CatchingUp::Reply(number, None, Rows::Settled)),
             is_strained: false,
             is_assigned: true,
             lacked: None,
@@ -339,6 +366,12 @@ impl Host {
                     let revision = Revision(self.plan.revision);
                     if revision > check_in.revision && self.is_assigned {
                         self.links.send(id(GATEWAY), self.plan.message());
+                    }
+                    if self.plan.saves.number > 0 {
+                        self.links.send(
+                            id(GATEWAY),
+                            Message::Directives(DirectiveTalk::Give(Given::Manifest(self.plan.manifest()))),
+                        );
                     }
                     self.must_relay = check_in.lacks_a_depot;
                     if let Some(sealed) = check_in.request.and_then(|request| keepers.answer(request)) {

@@ -1,17 +1,18 @@
-//! Overrides bound all that is written, through restarts and deploys, until a sealed lift.
+//! Overrides bound all that is written, through restarts and deploys, until a manifest ends them.
 
 use std::sync::Arc;
 
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::directive::{Confirmation, Content, Directive, Headcount, Subject};
+use poletop_plan::directive::{Confirmation, Directive, Headcount, Subject};
 use poletop_plan::evidence::Evidence;
+use poletop_plan::manifest::{Era, Manifest, Named, Position, Summary, Version};
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
 use poletop_plan::{Command, Revision};
 use poletop_protocol::Message;
-use poletop_protocol::directives::catching_up::CatchingUp;
-use poletop_protocol::directives::{DirectiveTalk, HeadcountTalk};
+use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
+use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
 use poletop_protocol::history::{Cursor, Pace, Period};
 use poletop_protocol::message::encode;
 use poletop_protocol::report::{Query, Report};
@@ -29,25 +30,73 @@ fn piece(subject: u64, (at_least, at_most): (Option<f64>, Option<f64>), device: 
     let of = Arc::new(Override { name, owner, reason, output, allowed, until_unix_s: None });
     let cover =
         Cover { row: "feeder/f".into(), gateway: id(GATEWAY), table: "inverter".into(), ids: vec![device.into()] };
-    let content = Content::Override(Arc::new(Piece { of, reach: Reach::Devices(vec![cover]) }));
-    Directive { subject: Subject(subject), generation: 0, content }
+    let piece = Arc::new(Piece { of, reach: Reach::Devices(vec![cover]) });
+    Directive { subject: Subject(subject), generation: 0, saved: Some(entry(subject)), piece }
+}
+
+/// Overrides are saved in the order of their subjects.
+fn entry(index: u64) -> Position {
+    Position { era: Era(1), term: 2, index }
 }
 
 pub fn at_most(value: f64) -> Directive {
     piece(1, (None, Some(value)), "i")
 }
 
-pub fn lift(subject: u64) -> Directive {
-    Directive { subject: Subject(subject), generation: 0, content: Content::Lift }
-}
-
 impl Rig {
-    pub fn give(&mut self, directive: Directive) {
-        self.give_as("keeper", directive);
+    /// The keepers save a change, and the hosts have its manifest.
+    pub fn save(&mut self, change: impl FnOnce(&mut Manifest)) {
+        change(&mut self.keepers.saves);
+        self.keepers.saves.number += 1;
+        self.hosts.iter_mut().for_each(|host| host.plan.saves = self.keepers.saves.clone());
+        self.give_manifest(self.hosts[0].plan.clone());
     }
 
-    fn give_as(&mut self, sealer: &str, directive: Directive) {
-        self.say(0, Message::Directives(DirectiveTalk::Give(directive.seal(seal_of(sealer)))));
+    fn give_manifest(&mut self, plan: Plan) {
+        self.say(0, Message::Directives(DirectiveTalk::Give(Given::Manifest(plan.manifest()))));
+    }
+
+    fn name(&mut self, piece: &Directive) {
+        self.save(|manifest| {
+            piece.saved.into_iter().for_each(|save| manifest.coverage.add(save));
+            manifest.overrides.push(Named { piece: piece.name(), gateways: Vec::new() });
+            manifest.overrides.sort_by_key(|named| named.piece);
+        });
+    }
+
+    pub fn impose(&mut self, piece: Directive) {
+        self.give(piece.clone());
+        self.name(&piece);
+    }
+
+    pub fn lift(&mut self, subject: u64) {
+        self.save(|manifest| manifest.overrides.retain(|named| named.piece.subject != Subject(subject)));
+    }
+
+    /// With no manifest.
+    fn give(&mut self, piece: Directive) {
+        self.give_as("keeper", piece);
+    }
+
+    fn give_as(&mut self, sealer: &str, piece: Directive) {
+        self.say(0, Message::Directives(DirectiveTalk::Give(Given::Piece(piece.seal(seal_of(sealer))))));
+    }
+
+    /// A manifest that would lift all that the keepers will ever save.
+    fn give_a_thiefs_manifest(&mut self, sealer: &'static str) {
+        let mut plan = Plan { sealer, ..self.hosts[0].plan.clone() };
+        (plan.saves.number, plan.saves.overrides) = (u64::MAX, Vec::new());
+        plan.saves.coverage.add(entry(u64::MAX));
+        self.give_manifest(plan);
+    }
+
+    /// They begin another era from these saves, with a plan above any that they have lost.
+    fn restore_the_keepers(&mut self, backup: Manifest) {
+        self.keepers.saves = backup;
+        self.keepers.saves.coverage.add(Position { era: Era(2), ..entry(5_000) });
+        self.keepers.saves.number += 1;
+        let plan = self.hosts[0].plan.clone();
+        self.deploy(Plan { revision: plan.revision + 1_000_000, ..plan });
     }
 
     /// The value that the equipment has, and the one that it reverts to.
@@ -68,8 +117,7 @@ impl Rig {
 
 fn stopped() -> Rig {
     let mut rig = long_limited_to(5.0);
-    rig.give(at_most(0.0));
-    rig.keepers.directives = vec![at_most(0.0).id()];
+    rig.impose(at_most(0.0));
     assert_eq!(rig.written().pop(), Some((0.0, Rule)));
     rig
 }
@@ -78,9 +126,9 @@ fn stopped() -> Rig {
 fn an_override_and_its_lift_act_at_once_and_lengthen_no_lease() {
     let mut rig = long_limited_to(5.0);
     let expires = rig.last().expires();
-    rig.give(at_most(1.0));
+    rig.impose(at_most(1.0));
     assert_eq!((rig.equipment(), rig.last().expires()), ([1.0, 1.0], expires));
-    rig.give(lift(1));
+    rig.lift(1);
     assert_eq!((rig.equipment(), rig.last().expires()), ([5.0, 1.5], expires));
 }
 
@@ -90,7 +138,7 @@ fn a_value_that_a_lift_sets_free_lasts_no_longer_than_its_own_readings_allow() {
     rig.answer(0, [set(9.0)]);
     rig.answer(0, Answer { age: ms(1_000), ..[set(8.0)].into() });
     let ends = rig.now - ms(1_000) + LEASE;
-    rig.give(lift(1));
+    rig.lift(1);
     assert_eq!(rig.equipment(), [8.0, 1.5]);
     rig.wait(LEASE);
     rig.assert_written_by(ends);
@@ -100,38 +148,39 @@ fn a_value_that_a_lift_sets_free_lasts_no_longer_than_its_own_readings_allow() {
 #[test]
 fn values_beyond_the_bound_actuate_nothing_and_those_within_it_pass() {
     let mut rig = long_limited_to(5.0);
-    rig.give(at_most(1.0));
+    rig.impose(at_most(1.0));
     rig.written();
     [6.0, 7.0, 0.5, 8.0].into_iter().for_each(|value| rig.compute(value));
     rig.wait(2 * LEASE);
     assert_eq!(rig.written(), [(0.5, Rule), (1.0, Rule), (1.0, Lapse)]);
-    rig.give(lift(1));
+    rig.lift(1);
     assert_eq!(rig.written(), [(1.5, Failsafe)]);
 }
 
 #[test]
 fn the_reversion_value_is_bounded_even_if_the_value_need_not_be() {
     let mut rig = long_limited_to(0.5);
-    rig.give(at_most(1.0));
+    rig.impose(at_most(1.0));
     assert_eq!(rig.equipment(), [0.5, 1.0]);
 }
 
 #[test]
 fn at_least_yields_to_at_most_and_another_devices_override_does_nothing() {
     let mut rig = long_limited_to(0.5);
-    rig.give(piece(3, (None, Some(0.0)), "other"));
-    rig.give(piece(2, (Some(4.0), None), "i"));
+    rig.impose(piece(1, (None, Some(0.0)), "other"));
+    rig.impose(piece(2, (Some(4.0), None), "i"));
     assert_eq!(rig.equipment(), [4.0, 4.0]);
-    rig.give(at_most(2.0));
+    rig.impose(piece(3, (None, Some(2.0)), "i"));
     assert_eq!(rig.equipment(), [2.0, 2.0]);
 }
 
 #[test]
-fn only_a_sealed_lift_that_names_it_ends_it_and_then_it_cannot_come_back() {
-    let mut rig = stopped();
-    rig.give_as("thief", lift(1));
-    rig.give(lift(2));
-    rig.keepers.directives.clear();
+fn only_a_sealed_manifest_that_covers_it_and_leaves_it_out_ends_it_and_then_it_cannot_come_back() {
+    let mut rig = long_limited_to(5.0);
+    rig.give(at_most(0.0));
+    rig.written();
+    rig.give_a_thiefs_manifest("thief");
+    rig.save(|manifest| manifest.coverage.add(entry(0)));
     rig.restart(rig.disk.clone());
     rig.wait(START);
     rig.deploy(Plan::new(2, [leased("limit", 3.0)]));
@@ -141,11 +190,83 @@ fn only_a_sealed_lift_that_names_it_ends_it_and_then_it_cannot_come_back() {
 
     rig.restart(rig.disk.clone());
     rig.wait(START);
-    rig.give(lift(1));
+    rig.save(|manifest| manifest.coverage.add(entry(1)));
     rig.restart(rig.disk.clone());
     rig.wait(START);
     rig.give(at_most(0.0));
     assert_eq!(rig.equipment(), [3.0, 3.0]);
+}
+
+#[test]
+fn another_sites_manifest_lifts_nothing_though_its_slice_has_the_same_revision() {
+    let mut rig = stopped();
+    let mut others = rig.hosts[0].plan.clone();
+    (others.saves.site, others.saves.number, others.saves.overrides) = (id(HOSTS[1]).home_site(), 9, Vec::new());
+    rig.give_manifest(others);
+    rig.compute(5.0);
+    assert_eq!(rig.equipment(), [0.0, 0.0]);
+}
+
+#[test]
+fn a_stop_that_was_never_saved_stands_until_a_manifest_names_it_as_lifted() {
+    let mut rig = long_limited_to(5.0);
+    rig.give(Directive { saved: None, ..at_most(0.0) });
+    rig.save(|manifest| manifest.coverage.add(entry(u64::MAX)));
+    rig.compute(5.0);
+    assert_eq!(rig.equipment(), [0.0, 0.0]);
+    rig.save(|manifest| manifest.lifted.push(Subject(1)));
+    assert_eq!(rig.equipment(), [5.0, 1.5]);
+}
+
+#[test]
+fn restored_keepers_neither_lift_an_override_that_they_have_lost_nor_bring_back_one_whose_lift_they_have() {
+    let mut rig = stopped();
+    let backup = rig.keepers.saves.clone();
+    rig.impose(piece(2, (Some(2.0), Some(3.0)), "i"));
+    rig.lift(1);
+    rig.restore_the_keepers(backup);
+    for _start in 0..2 {
+        rig.give(at_most(0.0));
+        assert_eq!([1.0, 5.0].map(|value| (rig.compute(value), rig.equipment()[0]).1), [2.0, 3.0]);
+        assert_eq!(rig.confirmation(), None);
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+    }
+}
+
+#[test]
+fn a_piece_that_comes_early_lowers_at_once_and_raises_only_under_a_whole_manifest() {
+    let (mut rig, both, upper) =
+        (long_limited_to(0.5), piece(1, (Some(4.0), Some(6.0)), "i"), piece(2, (None, Some(2.0)), "i"));
+    rig.give(both.clone());
+    assert_eq!([9.0, 0.5].map(|value| (rig.compute(value), rig.equipment()[0]).1), [6.0, 0.5]);
+    rig.name(&upper);
+    rig.name(&both);
+    rig.compute(0.5);
+    rig.written();
+    rig.give(upper);
+    assert_eq!(rig.written(), [(2.0, Rule)]);
+}
+
+#[test]
+fn a_piece_that_its_manifest_names_is_asked_for_and_its_lack_is_reported() {
+    let mut rig = long_limited_to(5.0);
+    rig.name(&at_most(0.0));
+    rig.wait(START);
+    let asks = |it: &DirectiveTalk| matches!(it, DirectiveTalk::Stock { lacks, .. } if *lacks == [at_most(0.0).name()]);
+    assert!(rig.hosts[1].directive_talk.iter().any(asks));
+    let is_reported = |rig: &mut Rig| {
+        rig.wait(START);
+        let query = Query { number: 1, wants_answers: false, steps: Vec::new(), history: None };
+        rig.say(0, Message::Question(encode(&query)));
+        let (_, report): (u64, Report) = postcard::from_bytes(&rig.hosts[0].replies.pop().unwrap()).unwrap();
+        report.troubles.iter().any(|(_, it)| *it.why == *poletop_protocol::report::LACKS_A_PART)
+    };
+    assert!(!is_reported(&mut rig));
+    rig.wait(ms(15_000));
+    assert!(is_reported(&mut rig));
+    rig.give(at_most(0.0));
+    assert!(!is_reported(&mut rig));
 }
 
 #[test]
@@ -160,11 +281,11 @@ fn after_a_lost_disk_nothing_is_written_until_the_override_is_back() {
 }
 
 #[test]
-fn a_listed_override_that_never_comes_is_asked_about_again() {
+fn an_override_that_a_permit_found_in_force_is_not_awaited_after_its_lift() {
     let mut rig = stopped();
     rig.restart(Saved::default());
     rig.wait(START);
-    rig.keepers.directives.clear();
+    rig.lift(1);
     (0..5).for_each(|_| rig.compute(5.0));
     assert_eq!(rig.equipment(), [5.0, 1.5]);
 }
@@ -187,7 +308,7 @@ fn a_program_escapes_it_neither_by_dropping_the_output_nor_by_declaring_it_hold(
     rig.deploy(Plan::new(2, [output("limit", SURE)]));
     (0..5).for_each(|_| rig.compute(5.0));
     assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
-    rig.give(lift(1));
+    rig.lift(1);
     rig.compute(5.0);
     assert_eq!(rig.written().pop(), Some((5.0, Rule)));
 
@@ -195,7 +316,7 @@ fn a_program_escapes_it_neither_by_dropping_the_output_nor_by_declaring_it_hold(
     rig.deploy(dropping(2, 1.5));
     rig.wait(3 * LEASE);
     assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
-    rig.give(lift(1));
+    rig.lift(1);
     rig.wait(2 * LEASE);
     assert_eq!((rig.equipment(), rig.is_driven), ([1.5, 1.5], false));
 }
@@ -206,11 +327,15 @@ fn a_thiefs_override_ends_after_its_revocation_and_a_genuine_one_that_it_sealed_
     rig.give_as("keeper-stolen", at_most(2.0));
     rig.give_as("keeper-stolen", piece(2, (None, Some(1.0)), "i"));
     let sealed_afresh = Directive { generation: 1, ..at_most(2.0) };
-    rig.keepers.directives = vec![sealed_afresh.id()];
+    rig.name(&sealed_afresh);
     rig.written();
+    rig.keepers.has_leader = false;
     rig.deploy(after_revoking(&["keeper-stolen"]));
     (0..3).for_each(|_| rig.compute(5.0));
     assert_eq!(rig.last().value.to_f64(), 1.0);
+    rig.keepers.has_leader = true;
+    rig.compute(5.0);
+    assert_eq!(rig.last().value.to_f64(), 2.0);
     rig.give(sealed_afresh);
     rig.compute(5.0);
     assert_eq!(rig.last().value.to_f64(), 2.0);
@@ -253,10 +378,9 @@ fn they_are_told_of_each_however_many_there_are() {
 #[test]
 fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_end() {
     let mut rig = long_limited_to(5.0);
-    rig.give(at_most(2.0));
+    rig.impose(at_most(2.0));
     rig.give(piece(2, (None, Some(1.0)), "i"));
-    // The first permit after the floor was sealed just before it.
-    (rig.keepers.leader, rig.keepers.directives) = ("keeper+", vec![at_most(2.0).id()]);
+    rig.keepers.leader = "keeper+";
     let after = Plan {
         sealer: "keeper+",
         revocations: vec![retiring_the_first_key_of("keeper")],
@@ -268,10 +392,9 @@ fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_e
     assert_eq!(rig.last().value.to_f64(), 2.0);
 
     let sealed_afresh = Directive { generation: 1, ..at_most(2.0) };
-    rig.keepers.directives = vec![sealed_afresh.id()];
     rig.give_as("keeper+", sealed_afresh);
     for _start in 0..2 {
-        rig.give(lift(1));
+        rig.give_a_thiefs_manifest("keeper");
         rig.give(piece(3, (None, Some(1.0)), "i"));
         rig.say(0, Plan { sealer: "keeper", revision: after.revision + 1, ..after.clone() }.message());
         (0..3).for_each(|_| rig.compute(5.0));
@@ -282,52 +405,41 @@ fn a_retired_keys_override_stands_until_it_is_sealed_afresh_and_a_thiefs_seals_e
     assert!(rig.written().iter().all(|&(value, _)| value <= 2.0));
 }
 
-fn lifted_by_a_key_that_is_then_retired() -> Rig {
-    let mut rig = stopped();
-    rig.give(lift(1));
-    (rig.keepers.leader, rig.keepers.directives) = ("keeper+", Vec::new());
-    let revocations = vec![retiring_the_first_key_of("keeper")];
-    rig.deploy(Plan { sealer: "keeper+", revocations, ..after_revoking(&["nobody"]) });
-    rig
-}
-
 impl Rig {
-    /// Whether it asks for the lift in the next few seconds, and whether it gives that to a host.
-    fn asks_for_and_gives_the_lift(&mut self) -> [bool; 2] {
+    fn retire_the_keepers_key(&mut self) {
+        self.keepers.leader = "keeper+";
+        let revocations = vec![retiring_the_first_key_of("keeper")];
+        self.deploy(Plan { sealer: "keeper+", revocations, ..after_revoking(&["nobody"]) });
+    }
+
+    fn after_its_stop_is_sealed_afresh(&mut self) -> f64 {
+        self.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
         (0..10).for_each(|_| self.compute(5.0));
-        let said = Vec::from_iter(self.hosts.iter_mut().flat_map(|host| host.directive_talk.drain(..)));
-        [
-            said.iter().any(|it| matches!(it, DirectiveTalk::Stock { lacks, .. } if *lacks == [lift(1).id()])),
-            said.iter().any(|it| matches!(it, DirectiveTalk::Give(sealed) if sealed.directive.id().is_a_lift())),
-        ]
+        self.equipment()[0]
     }
 }
 
 #[test]
-fn a_lift_whose_key_is_retired_is_asked_for_until_it_is_sealed_afresh_and_then_answers_restored_keepers() {
-    let mut rig = lifted_by_a_key_that_is_then_retired();
-    for _start in 0..2 {
-        assert_eq!(rig.asks_for_and_gives_the_lift(), [true, false]);
-        rig.restart(rig.disk.clone());
-        rig.wait(LEASE + START);
-    }
-    rig.give_as("keeper+", Directive { generation: 1, ..lift(1) });
+fn a_lift_outlasts_its_key_and_then_answers_restored_keepers() {
+    let mut rig = stopped();
+    let backup = rig.keepers.saves.clone();
+    rig.impose(piece(2, (None, Some(9.0)), "i"));
+    rig.lift(1);
+    rig.retire_the_keepers_key();
     rig.restart(rig.disk.clone());
     rig.wait(LEASE + START);
-    rig.hosts.iter_mut().for_each(|host| host.directive_talk.clear());
-    rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
-    assert_eq!((rig.asks_for_and_gives_the_lift(), rig.equipment()[0]), ([false, true], 5.0));
+    rig.restore_the_keepers(backup);
+    assert_eq!(rig.after_its_stop_is_sealed_afresh(), 5.0);
 }
 
 #[test]
-fn a_thiefs_lift_ends_nothing_and_goes_nowhere_once_its_key_is_retired() {
-    let mut rig = lifted_by_a_key_that_is_then_retired();
-    rig.restart(rig.disk.clone());
-    rig.wait(LEASE + START);
-    rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
+fn a_thiefs_manifest_ends_nothing_once_its_key_is_retired() {
+    let mut rig = stopped();
+    rig.give_a_thiefs_manifest("keeper");
+    rig.retire_the_keepers_key();
     for _start in 0..2 {
-        rig.give(lift(1));
-        assert_eq!((rig.asks_for_and_gives_the_lift(), rig.equipment()[0]), ([true, false], 0.0));
+        rig.give_a_thiefs_manifest("keeper");
+        assert_eq!(rig.after_its_stop_is_sealed_afresh(), 0.0);
         rig.restart(rig.disk.clone());
         rig.wait(LEASE + START);
     }
@@ -336,11 +448,13 @@ fn a_thiefs_lift_ends_nothing_and_goes_nowhere_once_its_key_is_retired() {
 /// The gateway sees just what it does in the last test, where the override must stand.
 #[test]
 fn known_issue_a_lift_that_only_a_retired_key_has_sealed_outlasts_the_keepers_log() {
-    let mut rig = lifted_by_a_key_that_is_then_retired();
-    rig.give_as("keeper+", Directive { generation: 1, ..at_most(0.0) });
-    (0..10).for_each(|_| rig.compute(5.0));
+    let mut rig = stopped();
+    let backup = rig.keepers.saves.clone();
+    rig.lift(1);
+    rig.keepers.saves = backup;
+    rig.retire_the_keepers_key();
     poletop_known::Issue { measure: "kW that the override takes back", right: 0.0, worst: 5.0 }
-        .is((5.0 - rig.equipment()[0]).abs());
+        .is((5.0 - rig.after_its_stop_is_sealed_afresh()).abs());
 }
 
 #[test]
@@ -348,7 +462,7 @@ fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
     let mut rig = long_limited_to(5.0);
     assert_eq!(rig.confirmation(), None);
     (rig.is_disk_full, rig.takes_writes) = (true, false);
-    rig.give(at_most(0.0));
+    rig.impose(at_most(0.0));
     assert_eq!((rig.equipment(), rig.confirmation()), ([0.0, 0.0], None));
     rig.is_disk_full = false;
     rig.wait(START);
@@ -364,10 +478,10 @@ fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
 #[test]
 fn a_device_that_another_override_keeps_out_of_its_bounds_does_not_confirm_it() {
     let mut rig = long_limited_to(5.0);
-    rig.give(piece(1, (Some(3.0), None), "i"));
+    rig.impose(piece(1, (Some(3.0), None), "i"));
     rig.compute(5.0);
     assert_eq!(rig.confirmation(), Some((1, 0)));
-    rig.give(piece(2, (None, Some(0.0)), "i"));
+    rig.impose(piece(2, (None, Some(0.0)), "i"));
     rig.compute(5.0);
     assert_eq!(rig.confirmation(), Some((0, 1)));
 }
@@ -375,9 +489,9 @@ fn a_device_that_another_override_keeps_out_of_its_bounds_does_not_confirm_it() 
 #[test]
 fn a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts() {
     let mut rig = stopped();
-    rig.keepers.directives.clear();
     for subject in 1..40 {
-        rig.give(lift(subject));
+        rig.impose(piece(subject + 1, (None, Some(9.0)), "i"));
+        rig.lift(subject);
         rig.compute(5.0);
     }
     rig.restart(rig.disk.clone());
@@ -392,8 +506,7 @@ fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_decl
     for later in [dropping(2, 1.5), Plan::new(2, [output("limit", SURE)])] {
         let mut rig = long_limited_to(5.0);
         let old = rig.disk.clone();
-        rig.give(at_most(0.0));
-        rig.keepers.directives = vec![at_most(0.0).id()];
+        rig.impose(at_most(0.0));
         rig.deploy(later);
         rig.wait(3 * LEASE);
         rig.written();
@@ -408,7 +521,7 @@ fn an_old_disks_failsafe_undoes_no_stop_at_a_limit_that_has_been_dropped_or_decl
 #[test]
 fn a_hold_command_that_is_withheld_is_not_reported_as_the_one_before() {
     let mut rig = long_limited_to(5.0);
-    rig.give(at_most(2.0));
+    rig.impose(at_most(2.0));
     rig.deploy(Plan::new(2, [output("limit", SURE)]));
     (0..5).for_each(|_| rig.compute(1.0));
     (0..5).for_each(|_| rig.compute(5.0));
@@ -428,11 +541,13 @@ fn an_output_that_has_lapsed_is_not_raised_by_a_plan_that_is_known_to_be_old() {
 }
 
 #[test]
-fn an_output_that_has_lapsed_is_not_lowered_either_while_an_override_is_owed() {
-    let (mut rig, at_least) = (long_limited_to(5.0), piece(1, (Some(1.0), None), "i"));
-    rig.wait(2 * LEASE);
+fn an_output_that_has_lapsed_is_not_lowered_either_while_it_lacks_an_override() {
+    fn first_manifest(question: u64) -> Option<CatchingUp> {
+        vouch(question, Version { revision: Revision(1), number: 1 })
+    }
+    let (mut rig, at_least) = (long_lapsed(first_manifest), piece(1, (Some(1.0), None), "i"));
     rig.written();
-    rig.say(0, Message::Directives(DirectiveTalk::Owed(at_least.id())));
+    rig.name(&at_least);
     rig.compute(0.5);
     rig.give(at_least);
     assert_eq!(rig.written(), [(1.0, Rule)]);
@@ -445,7 +560,7 @@ fn a_lift_gives_an_output_that_has_lapsed_the_failsafe_of_the_newest_plan() {
     rig.deploy(Plan::new(2, [leased("limit", 0.5)]));
     rig.wait(2 * LEASE);
     rig.written();
-    rig.give(lift(1));
+    rig.lift(1);
     assert_eq!(rig.written(), [(0.5, Failsafe)]);
 }
 
@@ -457,7 +572,7 @@ fn a_lift_reaches_an_output_that_was_dropped_under_its_override_though_the_gatew
     rig.restart(rig.disk.clone());
     rig.wait(2 * START);
     assert_eq!(rig.equipment(), [0.0, 0.0]);
-    rig.give(lift(1));
+    rig.lift(1);
     assert_eq!(rig.equipment(), [1.5, 1.5]);
 }
 
@@ -483,8 +598,13 @@ fn long_lapsed(reply: fn(u64) -> Option<CatchingUp>) -> Rig {
     rig
 }
 
+fn vouch(question: u64, version: Version) -> Option<CatchingUp> {
+    let site = (id(HOSTS[0]).home_site(), Summary { version, parts: 7 });
+    Some(CatchingUp::Reply(question, Some(vec![site]), Rows::Settled))
+}
+
 fn revision_2_is_saved(question: u64) -> Option<CatchingUp> {
-    Some(CatchingUp::Reply(question, Some(vec![(id(HOSTS[0]).home_site(), Revision(2))])))
+    vouch(question, Version { revision: Revision(2), number: 0 })
 }
 
 #[test]
@@ -543,7 +663,7 @@ fn an_output_that_has_lacked_a_reading_catches_up_first_and_one_that_had_no_cand
         rig.hosts_reply(|_| Some(CatchingUp::Wait));
         rig.answer_for_two_seconds(command);
         assert_eq!(rig.after_answers_for(3), value);
-        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled)));
         assert_eq!(rig.after_answers_for(2), 5.0);
     }
 }
@@ -567,7 +687,21 @@ fn a_hold_command_that_ends_and_comes_again_during_that_wait_is_sent_after_it() 
     rig.hosts_reply(|_| Some(CatchingUp::Wait));
     [Command::Failsafe, Command::Hold, set(1.0)].into_iter().for_each(|it| rig.answer_for_two_seconds(it));
     assert_eq!(rig.written(), [(1.0, Rule)]);
-    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
+    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled)));
+    rig.answer_for_two_seconds(set(1.0));
+    assert_eq!(rig.written(), [(1.0, Rule)]);
+}
+
+#[test]
+fn an_island_gives_no_hold_command_after_a_lapse_however_long_it_has_no_leader() {
+    let mut rig = Rig::new(Plan::new(1, [output("close", SURE)]));
+    rig.answer_for_two_seconds(set(0.0));
+    rig.wait(2 * LEASE);
+    rig.written();
+    rig.hosts_reply(|_| Some(CatchingUp::NoLeader));
+    (0..30).for_each(|_| rig.answer_for_two_seconds(set(1.0)));
+    assert_eq!(rig.written(), []);
+    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled)));
     rig.answer_for_two_seconds(set(1.0));
     assert_eq!(rig.written(), [(1.0, Rule)]);
 }
@@ -592,11 +726,11 @@ fn a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_
             rig.equipment()[0]
         };
         let mut rig = if is_a_lift { stopped() } else { long_lapsed(|_| None) };
-        rig.hosts_reply(|question| Some(CatchingUp::ReplyAsRowsSpread(question, None, None)));
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Spreading)));
         after_an_answer(&mut rig);
-        rig.give(lift(1));
+        rig.lift(1);
         assert!((0..20).all(|_| (after_an_answer(&mut rig) < 5.0) == shares_rows));
-        rig.hosts_reply(|question| Some(CatchingUp::ReplyAsRowsSpread(question, None, Some(0))));
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::SettledFor(0))));
         assert_eq!(after_an_answer(&mut rig) < 5.0, shares_rows, "that answer was made before they settled");
         assert_eq!(after_an_answer(&mut rig), 5.0);
     }
@@ -604,76 +738,60 @@ fn a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_
 
 #[test]
 fn the_reply_to_an_earlier_question_clears_nothing() {
-    let mut rig = long_lapsed(|_| Some(CatchingUp::Reply(1, None)));
+    let mut rig = long_lapsed(|_| Some(CatchingUp::Reply(1, None, Rows::Settled)));
     assert_eq!(rig.after_answers_for(1), 5.0);
     rig.wait(2 * LEASE);
     assert_eq!(rig.after_answers_for(5), 1.5);
 }
 
 #[test]
-fn a_lift_waits_for_the_leaders_word_and_for_the_plan_that_it_names_however_long() {
-    for reply in [revision_2_is_saved, |_| None] {
-        let mut rig = stopped();
-        rig.hosts_reply(reply);
-        rig.give(lift(1));
-        assert_eq!(rig.after_answers_for(60), 0.0);
-        rig.hosts_reply(revision_2_is_saved);
-        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
-        assert_eq!(rig.after_answers_for(2), 5.0);
-    }
+fn a_lift_waits_for_the_plan_that_was_saved_before_it_however_long_and_for_no_leader() {
+    let mut rig = stopped();
+    rig.hosts_reply(|_| None);
+    rig.keepers.has_leader = false;
+    (rig.keepers.saves.overrides, rig.keepers.saves.number) = (Vec::new(), 9);
+    let next = Plan { saves: rig.keepers.saves.clone(), ..Plan::new(2, [leased("limit", 1.5)]) };
+    rig.give_manifest(next.clone());
+    assert_eq!(rig.after_answers_for(60), 0.0);
+    rig.deploy(next);
+    rig.answer(0, Answer { revision: Some(1), ..[set(9.0)].into() });
+    assert_eq!(rig.equipment()[0], 0.0, "the old plan has raised it");
+    assert_eq!(rig.after_answers_for(2), 5.0);
 }
 
 #[test]
 fn the_lift_of_a_stop_does_not_overtake_that_of_an_at_least() {
     let mut rig = stopped();
-    rig.give(piece(2, (Some(9.0), None), "i"));
-    rig.hosts_reply(|_| None);
-    rig.give(lift(1));
-    rig.give(lift(2));
-    rig.say(0, CatchingUp::Reply(1, None).into());
-    assert_eq!(rig.after_answers_for(1), 0.0);
+    rig.impose(piece(2, (Some(9.0), None), "i"));
     rig.written();
-    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None)));
-    rig.after_answers_for(2);
+    // Only the manifest of the second lift comes.
+    rig.save(|manifest| manifest.overrides.clear());
     assert_eq!(rig.written(), [(5.0, Rule)]);
 }
 
 #[test]
-fn a_disks_at_least_that_the_permit_does_not_list_raises_nothing_until_its_lift_is_overdue() {
-    for (is_listed, is_lifted, expected) in
-        [(true, false, [9.0, 9.0]), (false, true, [5.0, 5.0]), (false, false, [5.0, 9.0])]
-    {
-        let (mut rig, floor) = (limited(), piece(2, (Some(9.0), None), "i"));
-        rig.give(floor.clone());
-        rig.keepers.directives = Vec::from_iter(is_listed.then(|| floor.id()));
-        rig.restart(rig.disk.clone());
-        rig.wait(START);
-        rig.compute(5.0);
-        let first = rig.last().value.to_f64();
-        if is_lifted {
-            rig.give(lift(2));
-        }
-        assert_eq!([first, rig.after_answers_for(3)], expected, "listed: {is_listed}, lifted: {is_lifted}");
+fn an_old_disks_lower_bound_raises_nothing_once_a_permit_has_left_it_out() {
+    for (at_most, hosts_have_the_lift) in [(None, true), (Some(9.0), true), (None, false), (Some(9.0), false)] {
+        let mut rig = limited();
+        rig.impose(piece(2, (Some(8.0), at_most), "i"));
+        let (old, before) = (rig.disk.clone(), rig.hosts[0].plan.clone());
+        rig.lift(2);
+        rig.hosts.iter_mut().filter(|_| !hosts_have_the_lift).for_each(|host| host.plan = before.clone());
+        rig.written();
+        rig.restart(old);
+        rig.after_answers_for(10);
+        assert!(rig.written().iter().all(|&(value, _)| value <= 5.0), "raised by a lifted override");
+        rig.lift(2);
+        assert_eq!(rig.after_answers_for(1), 5.0);
     }
-}
-
-#[test]
-#[should_panic(expected = "raised by a lifted override")]
-fn known_issue_an_old_disks_override_with_both_bounds_raises_nothing_once_a_permit_has_left_it_out() {
-    let mut rig = limited();
-    rig.give(piece(2, (Some(8.0), Some(9.0)), "i"));
-    rig.restart(rig.disk.clone());
-    rig.wait(START);
-    rig.compute(5.0);
-    assert_eq!(rig.last().value.to_f64(), 5.0, "raised by a lifted override");
 }
 
 #[test]
 fn a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_lifted() {
     let mut rig = stopped();
-    rig.give(piece(2, (None, Some(9.0)), "i"));
+    rig.impose(piece(2, (None, Some(9.0)), "i"));
     rig.compute(5.0);
-    rig.give(lift(1));
+    rig.lift(1);
     (0..100).for_each(|_| rig.compute(5.0));
     assert_eq!(named_in_the_history(&mut rig), [["wo-12", "ann", "a crew is at work"]]);
 }
@@ -682,7 +800,7 @@ fn a_period_names_only_the_overrides_that_held_an_output_though_they_have_been_l
 fn a_period_names_an_override_that_held_only_a_failsafe() {
     let mut rig = long_limited_to(5.0);
     rig.wait(ms(3_000));
-    rig.give(at_most(0.0));
+    rig.impose(at_most(0.0));
     rig.wait(ms(70_000));
     assert_eq!(named_in_the_history(&mut rig), [["wo-12", "ann", "a crew is at work"]]);
 }

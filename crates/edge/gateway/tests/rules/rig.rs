@@ -318,6 +318,7 @@ impl Rig {
 
     /// Every host gets the plan, and the first that can be reached passes it on.
     pub fn deploy(&mut self, plan: Plan) {
+        let plan = Plan { saves: self.keepers.saves.clone(), ..plan };
         (self.keepers.revision, self.keepers.drops) = (plan.revision, plan.drops.clone());
         self.hosts.iter_mut().for_each(|host| host.plan = plan.clone());
         self.say(self.hosts.iter().position(|host| host.is_reachable).unwrap(), plan.message());

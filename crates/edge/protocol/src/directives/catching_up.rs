@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use poletop_plan::{Revision, SiteId};
+use poletop_plan::SiteId;
+use poletop_plan::manifest::Summary;
 use serde::{Deserialize, Serialize};
 
 use super::DirectiveTalk;
@@ -18,8 +19,8 @@ use crate::{Instant, Message};
 pub const ASKING_GAP: Duration = Duration::from_millis(250);
 pub const LONGEST_ASKING_GAP: Duration = Duration::from_secs(1);
 
-/// The saved revision of each of some sites. `None` if the leader has no plan, as after a loss.
-pub type SavedRevisions = Option<Vec<(SiteId, Revision)>>;
+/// The leader's manifest for each of some sites. `None` if it has no plan, as after a loss.
+pub type Vouched = Option<Vec<(SiteId, Summary)>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum CatchingUp {
@@ -28,31 +29,34 @@ pub enum CatchingUp {
     Wait,
     /// A depot has been reached, and has no word of the leader's yet.
     NoLeader,
-    /// The same, and some keeper has been reached too.
-    OnlyFollowers,
-    /// The asker has acknowledged each override, lift and schedule that was saved before that question. Its slices must be as new as these.
-    Reply(u64, SavedRevisions),
-    /// The same, but schedules may still be on their way.
-    ReplyButForSchedules(u64, SavedRevisions),
-    /// As `Reply`, but frames that rest on other gateways' replaced rows may still be made. Or else they were, until so many milliseconds ago.
-    ReplyAsRowsSpread(u64, SavedRevisions, Option<u16>),
+    /// Those manifests cover all that was saved before that question.
+    Reply(u64, Vouched, Rows),
 }
 
-impl CatchingUp {
-    /// For an asker that has its own schedules. Frames rest on replaced rows only if they are from before `settled`.
-    pub fn whole_reply(question: u64, saved: SavedRevisions, settled: Instant, now: Instant) -> CatchingUp {
+/// Whether frames may rest on other gateways' rows that those saves have replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rows {
+    Settled,
+    /// Frames from over so many milliseconds ago may.
+    SettledFor(u16),
+    Spreading,
+}
+
+impl Rows {
+    pub fn settled_at(settled: Instant, now: Instant) -> Rows {
         match now - settled {
-            ago if ago >= LEASE => CatchingUp::Reply(question, saved),
-            ago => CatchingUp::ReplyAsRowsSpread(question, saved, (settled <= now).then_some(ago.as_millis() as u16)),
+            _ if now < settled => Rows::Spreading,
+            ago if ago >= LEASE => Rows::Settled,
+            ago => Rows::SettledFor(ago.as_millis() as u16),
         }
     }
 
-    /// What a reply says of that time, if it has passed.
-    pub fn rows_settled(&self, now: Instant) -> Option<Instant> {
-        match *self {
-            CatchingUp::Reply(..) => Some(Instant::LONG_AGO),
-            CatchingUp::ReplyAsRowsSpread(.., ago_ms) => Some(now - Duration::from_millis(ago_ms?.into())),
-            _ => None,
+    /// When they settled, if they have.
+    pub fn settled(self, now: Instant) -> Option<Instant> {
+        match self {
+            Rows::Settled => Some(Instant::LONG_AGO),
+            Rows::SettledFor(ago_ms) => Some(now - Duration::from_millis(ago_ms.into())),
+            Rows::Spreading => None,
         }
     }
 }

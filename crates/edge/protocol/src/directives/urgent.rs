@@ -20,11 +20,6 @@ impl Urgent {
         latest.drain(..latest.len().saturating_sub(MOST));
     }
 
-    /// The stops come before the others.
-    pub fn newest_first(&self) -> impl Iterator<Item = DirectiveId> {
-        self.others.iter().chain(&self.stops).rev().copied()
-    }
-
     pub fn in_order(&self) -> Vec<DirectiveId> {
         [&self.stops[..], &self.others].concat()
     }

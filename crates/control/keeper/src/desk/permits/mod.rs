@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_controller::Instant;
-use poletop_plan::permit::{ForGateways, Holding, Permit, PermitRequests, SealedPermits, Standing, Terms, in_batches};
+use poletop_plan::permit::{
+    ForGateways, Holding, InForce, Permit, PermitRequests, SealedPermits, Standing, Terms, in_batches,
+};
 use poletop_plan::{DeviceName, NodeId};
 use rustc_hash::FxHashSet;
 
@@ -271,7 +273,7 @@ impl Keeper {
             states: states.cloned().collect(),
             commands: commands.cloned().collect(),
             terms,
-            standing: Standing::of(post.is_some(), Vec::new()),
+            standing: if post.is_some() { Standing::Assigned } else { Standing::Unassigned },
             hosts: found.map(|slice| directory.contacts(&slice.label.hosts)).unwrap_or_default(),
         })
     }
@@ -281,8 +283,10 @@ impl Keeper {
         let (committed, seal) = (self.ledger().tip.index, self.desk.seal.clone());
         let logged = &mut self.desk.permits.office.logged;
         let Some((_, mut granted)) = logged.pop_front_if(|(index, _)| *index <= committed) else { return false };
-        for permit in granted.values_mut().flatten() {
-            permit.standing = Standing::of(permit.is_assigned(), self.directives_for(permit.gateway));
+        let number = self.ledger().numbering.number;
+        for permit in granted.values_mut().flatten().filter(|permit| permit.is_assigned() && number > 0) {
+            let overrides = self.digest_of_overrides_for(permit.gateway);
+            permit.standing = Standing::Under(InForce { number, overrides, booklet: None });
         }
         let cost = cost::of(granted.values().map(Vec::len).sum(), cost::SEALING);
         let name_booklets = self.booklet_namer();

@@ -33,7 +33,7 @@ pub struct Cut {
 }
 
 /// A site that has gone has `None`.
-type Changed<T> = Vec<(SiteId, Option<T>)>;
+pub type Changed<T> = Vec<(SiteId, Option<T>)>;
 
 impl Basis {
     /// The bundles that may differ from those of the old basis.
@@ -95,10 +95,7 @@ impl Cut {
         let mut bundles = before.map(|before| before.bundles.clone()).unwrap_or_default();
         let made = basis.bundles_since(before.map(|before| &before.basis)).into_par_iter();
         let new = made.filter(|(site, bundle)| bundles.get(site).map(|old| &old.bundle) != bundle.as_ref());
-        let sealed = |bundle: Bundle| {
-            let after = basis.plan[&bundle.site].label.revision;
-            Arc::new(bundle.seal(edition, after, &**seal))
-        };
+        let sealed = |bundle: Bundle| Arc::new(bundle.seal(edition, &**seal));
         let mut changed: Vec<_> = new.map(|(site, bundle)| (site, bundle.map(sealed))).collect();
         changed.extend(gone);
         for (site, bundle) in changed.clone() {

@@ -66,7 +66,7 @@ impl ScheduleInForce {
 
 impl Keeper {
     pub(crate) fn saved_schedules(&self) -> SavedSchedules {
-        let cut = self.desk.cutter.cut.clone().filter(|cut| cut.edition == self.ledger().edition());
+        let cut = self.desk.cut.clone().filter(|cut| cut.edition == self.ledger().edition());
         SavedSchedules { saved: self.ledger().schedules.clone(), content: self.ledger().content.clone(), cut }
     }
 }

@@ -9,47 +9,38 @@ mod saving;
 use std::sync::Arc;
 
 pub use listing::{ListedRow, SavedSchedules, ScheduleInForce};
-use poletop_plan::permit::{ForGateways, Permit, Standing};
-use poletop_plan::schedule::Mark;
+use poletop_plan::permit::{InForce, Permit, Standing};
+use poletop_plan::schedule::{Mark, SealedBundle};
 pub use saving::Logging;
 
-use self::cutting::{Basis, Cut};
+pub use self::cutting::Cut;
+use self::cutting::{Basis, Changed};
+use super::manifests::Saves;
 use super::permits::Directory;
 use crate::ledger::{Content, Ledger};
-use crate::{Action, Chore, Keeper};
-
-#[derive(Default)]
-pub struct Cutter {
-    cut: Option<Arc<Cut>>,
-    is_busy: bool,
-}
+use crate::{Chore, Keeper, Sealed};
 
 impl Keeper {
-    /// Brings the bundles up to the ledger, if they are behind it.
-    pub(super) fn cut_schedules(&mut self) -> bool {
-        let (ledger, Cutter { cut, is_busy }) = (self.ledger(), &self.desk.cutter);
-        if *is_busy || !ledger.schedules.were_ever_saved() || !self.is_committed() || self.lacks_what_was_seen() {
-            return false;
+    /// For another thread, to bring the bundles up to these saves. `None` if they need no change.
+    pub(super) fn cutting(
+        &self,
+        saves: &Saves,
+        plan: &Sealed,
+    ) -> Option<impl FnOnce() -> (Cut, Changed<Arc<SealedBundle>>) + Send + use<>> {
+        let (before, edition) = (self.desk.cut.clone(), saves.edition);
+        if !saves.schedules.were_ever_saved() || before.as_ref().is_some_and(|cut| cut.edition == edition) {
+            return None;
         }
-        let is_behind = cut.as_ref().is_none_or(|cut| cut.edition != ledger.edition());
-        let Some(plan) = self.published_plan().filter(|plan| is_behind && !plan.is_empty()) else { return false };
-        let (basis, edition) = (self.basis(ledger, plan.clone()), ledger.edition());
-        let (before, seal) = (cut.clone(), self.desk.seal.clone());
-        self.desk.cutter.is_busy = true;
-        let work = move || Cut::after(before.as_deref(), basis(), edition, &seal);
-        self.chore(2 * Chore::BRIEF, work, |keeper, (cut, changed)| {
-            let old = std::mem::replace(&mut keeper.desk.cutter, Cutter { cut: Some(Arc::new(cut)), is_busy: false });
-            keeper.actions.push_back(Action::SendToGateways(ForGateways::Bundles(changed)));
-            // It may hold the last copies of a million timetables.
-            keeper.chore(2 * Chore::BRIEF, move || drop(old), |_, ()| {});
-        });
-        true
+        let (schedules, directory) = (saves.schedules.clone(), self.directory_for(&saves.content));
+        let (plan, seal) = (plan.clone(), self.desk.seal.clone());
+        Some(move || Cut::after(before.as_deref(), Basis { schedules, directory: directory(), plan }, edition, &seal))
     }
 
-    /// Whether the controller has been given bundles of that edition, or of a later one.
-    pub(super) fn has_cut(&self, edition: poletop_plan::schedule::Edition) -> bool {
-        !self.ledger().schedules.were_ever_saved()
-            || self.desk.cutter.cut.as_ref().is_some_and(|cut| cut.edition >= edition)
+    pub(super) fn keep_cut(&mut self, cut: Option<Arc<Cut>>) {
+        // It may hold the last copies of a million timetables.
+        if let Some(old) = std::mem::replace(&mut self.desk.cut, cut).filter(|old| Arc::strong_count(old) == 1) {
+            self.chore(2 * Chore::BRIEF, move || drop(old), |_, ()| {});
+        }
     }
 
     /// For another thread to make, since it may have to read the grid model.
@@ -60,7 +51,7 @@ impl Keeper {
 
     fn directory_for(&self, content: &Content) -> impl FnOnce() -> Arc<Directory> + Send + use<> {
         let model = content.in_force().map(|(_, model)| model.clone());
-        let of_the_cut = self.desk.cutter.cut.as_ref().map(|cut| &cut.basis.directory);
+        let of_the_cut = self.desk.cut.as_ref().map(|cut| &cut.basis.directory);
         let known = Vec::from_iter(of_the_cut.into_iter().chain(self.desk.permits.directory()).cloned());
         move || {
             let model = model.expect("there are schedules only once there is a grid");
@@ -78,7 +69,8 @@ impl Keeper {
             let directory = directory();
             for permit in permits {
                 let digest = schedules.booklet(directory.devices_of(permit.gateway)).digest(permit.gateway);
-                permit.standing = Standing::Scheduled(permit.directives().to_vec(), Mark { edition, digest });
+                permit.standing =
+                    Standing::Under(InForce { booklet: Some(Mark { edition, digest }), ..permit.in_force() });
             }
         })
     }

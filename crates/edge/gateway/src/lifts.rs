@@ -1,0 +1,55 @@
+//! An output's value is a part too. So a lifted upper bound holds until the values under it are from the manifest's plan and rows.
+
+use std::sync::Arc;
+
+use poletop_plan::directive::Subject;
+use poletop_plan::overrides::Piece;
+use poletop_plan::{NodeId, Revision};
+use poletop_protocol::timing::LEASE;
+
+use crate::Instant;
+use crate::clearance::OthersRows;
+use crate::outputs::{Outputs, Port};
+
+/// It is not on the disk, since no value outlasts a restart.
+pub struct Lifted {
+    pub subject: Subject,
+    pub piece: Arc<Piece>,
+    /// That of the manifest which ended it.
+    revision: Revision,
+    /// The least that an answer lasts if it rests on that manifest's rows.
+    fresh_from: Instant,
+    /// The gateway's first question since, if any value may rest on other gateways' rows.
+    others: Option<(u64, OthersRows)>,
+}
+
+impl Lifted {
+    pub fn new(subject: Subject, piece: Arc<Piece>, revision: Revision, fresh_from: Instant) -> Lifted {
+        Lifted { subject, piece, revision, fresh_from, others: None }
+    }
+
+    /// Notes what is known of other gateways' rows, and has `host` asked if that is not enough.
+    pub fn follow_others(&mut self, outputs: &mut Outputs, host: NodeId, now: Instant) -> bool {
+        let sharing = self.bounded(outputs).filter(|port| port.shares_rows && now < port.basis.expires);
+        let Some(expires) = sharing.map(|port| port.basis.expires).min() else { return true };
+        let (question, wait) = self.others.get_or_insert_with(|| (outputs.clearance.question(), OthersRows::default()));
+        outputs.clearance.has_their_rows((*question, wait), expires, (host, now + LEASE), now)
+    }
+
+    /// Whether it holds down any value that is not of the manifest in force, as far as this gateway's own parts go.
+    pub fn is_needed(&self, outputs: &Outputs, now: Instant) -> bool {
+        let saves = &outputs.saves;
+        let fresh_from = if saves.doubts_its_permit { Instant::NEVER } else { self.fresh_from };
+        self.bounded(outputs).any(|port| {
+            let may_rest_on_old_rows =
+                port.obeyed.is_some() && now < port.basis.expires && port.basis.expires < fresh_from;
+            may_rest_on_old_rows
+                || port.may_obey_a_plan_before(self.revision.max(saves.rows_follow))
+                || port.may_obey_a_plan_after(saves.whole_up_to)
+        })
+    }
+
+    fn bounded<'a>(&self, outputs: &'a Outputs) -> impl Iterator<Item = &'a Port> {
+        outputs.ports().iter().filter(|port| self.piece.bounds(&port.device, &port.name))
+    }
+}
