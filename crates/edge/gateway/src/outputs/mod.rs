@@ -309,9 +309,9 @@ impl Port {
     }
 
     fn move_on(&mut self, revision: Revision, failsafe: Option<Number>, now: Instant) {
-        if self.is_behind(revision) {
+        if self.is_behind(revision, now) {
             self.moved_to = self.scheduled.failsafe(revision, failsafe).map(|failsafe| (revision, failsafe));
-            (self.floor, self.basis) = (revision, Basis { revision, expires: now, ..self.basis });
+            (self.floor, self.basis) = (self.floor.max(revision), Basis { revision, expires: now, ..self.basis });
             self.end_claim_by(now);
             self.writer.backers.clear();
         }
@@ -322,9 +322,10 @@ impl Port {
         self.is_served() && revision >= self.floor
     }
 
-    /// Whether it would still take an answer under a lower one.
-    pub fn is_behind(&self, revision: Revision) -> bool {
-        self.is_served() && self.floor < revision
+    /// Whether it would still take an answer under a lower one, or still rests on one that it took.
+    pub fn is_behind(&self, revision: Revision, now: Instant) -> bool {
+        let rests_on_a_lower = (Revision(1)..revision).contains(&self.basis.revision) && now < self.basis.expires;
+        self.is_served() && (self.floor < revision || rests_on_a_lower)
     }
 
     /// Whether an earlier start may have left it a setpoint, over which this one has yet to write.
