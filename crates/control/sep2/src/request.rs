@@ -1,0 +1,244 @@
+//! What a client asks for. Reading it needs nothing of the fleet, so it holds no lock.
+
+use std::fmt;
+
+use hyper::{Method, StatusCode};
+
+use crate::forms::Form;
+use crate::mirror::{Point, Posted};
+use crate::xml::{self, Element, Hex, Parsed};
+use crate::{FormKind, Lfdi, Time};
+
+/// A device is found by its LFDI, so a path means the same to a server that has started with nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Path {
+    Capability,
+    Time,
+    Devices,
+    Mirrors,
+    Of(Lfdi, Part),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Part {
+    Device,
+    Registration,
+    ConnectionPoint,
+    Ders,
+    Der,
+    Form(FormKind),
+    Assignments,
+    Assignment,
+    Programs,
+    Program,
+    DefaultControl,
+    Controls,
+    ActiveControls,
+    Control(u64),
+    Responses,
+    Log,
+    LogEvent(u64),
+    Mirror(Hex),
+}
+
+const ROOTS: [(&str, Path); 4] =
+    [("/dcap", Path::Capability), ("/tm", Path::Time), ("/edev", Path::Devices), ("/mup", Path::Mirrors)];
+
+/// What follows `/edev/LFDI`.
+const PARTS: [(&str, Part); 18] = [
+    ("", Part::Device),
+    ("/rg", Part::Registration),
+    ("/cp", Part::ConnectionPoint),
+    ("/der", Part::Ders),
+    ("/der/1", Part::Der),
+    ("/der/1/dercap", Part::Form(FormKind::Capability)),
+    ("/der/1/derg", Part::Form(FormKind::Settings)),
+    ("/der/1/ders", Part::Form(FormKind::Status)),
+    ("/der/1/dera", Part::Form(FormKind::Availability)),
+    ("/fsa", Part::Assignments),
+    ("/fsa/1", Part::Assignment),
+    ("/derp", Part::Programs),
+    ("/derp/1", Part::Program),
+    ("/derp/1/dderc", Part::DefaultControl),
+    ("/derp/1/derc", Part::Controls),
+    ("/derp/1/actderc", Part::ActiveControls),
+    ("/rsp", Part::Responses),
+    ("/lel", Part::Log),
+];
+
+fn by_name<T: Copy>(table: &[(&str, T)], name: &str) -> Option<T> {
+    table.iter().find(|(listed, _)| *listed == name).map(|(_, value)| *value)
+}
+
+fn name_of<T: PartialEq>(table: &[(&'static str, T)], value: T) -> &'static str {
+    table.iter().find(|(_, listed)| *listed == value).expect("it is listed").0
+}
+
+impl Path {
+    fn parse(text: &str) -> Option<Path> {
+        let Some(rest) = text.strip_prefix("/edev/") else { return by_name(&ROOTS, text) };
+        let (device, rest) = rest.split_at_checked(40)?;
+        let part = by_name(&PARTS, rest).or_else(|| match rest.rsplit_once('/')? {
+            ("/derp/1/derc", id) => Some(Part::Control(Hex::parse(id, 8)?.value as u64)),
+            ("/lel", id) => id.parse().ok().map(Part::LogEvent),
+            ("/mup", mrid) => Hex::parse(mrid, 16).map(Part::Mirror),
+            _ => None,
+        });
+        Some(Path::Of(device.parse().ok()?, part?))
+    }
+}
+
+impl fmt::Display for Path {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Path::Of(device, Part::Control(id)) => write!(f, "/edev/{device}/derp/1/derc/{id:X}"),
+            Path::Of(device, Part::LogEvent(id)) => write!(f, "/edev/{device}/lel/{id}"),
+            Path::Of(device, Part::Mirror(mrid)) => write!(f, "/edev/{device}/mup/{mrid}"),
+            Path::Of(device, part) => write!(f, "/edev/{device}{}", name_of(&PARTS, part)),
+            root => f.write_str(name_of(&ROOTS, root)),
+        }
+    }
+}
+
+/// Which part of a list is wanted.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Page {
+    pub(crate) start: usize,
+    pub(crate) limit: usize,
+    /// Only for lists that are in order of time. `start` counts from there.
+    pub(crate) after: Time,
+}
+
+impl Page {
+    fn parse(query: &str) -> Parsed<Page> {
+        // The standard's default, and the most that `results` can say.
+        const DEFAULT: usize = 1;
+        const MOST: usize = 255;
+        fn first<T: std::str::FromStr>(query: &str, key: &str, otherwise: T) -> Parsed<T> {
+            let value = query.split('&').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='));
+            value.map_or(Ok(otherwise), str::parse).map_err(|_| Refusal::Invalid(format!("`{key}` is not a number")))
+        }
+        let limit = first(query, "l", DEFAULT)?.min(MOST);
+        Ok(Page { start: first(query, "s", 0)?, limit, after: first(query, "a", Time::MIN)? })
+    }
+}
+
+#[derive(Debug)]
+pub(crate) enum Request {
+    Get(Path, Page),
+    /// With no LFDI, a client registers itself.
+    Register {
+        device: Option<Lfdi>,
+        sfdi: u64,
+        category: Option<u32>,
+    },
+    Change(Lfdi, Change),
+}
+
+/// Something done to one device.
+#[derive(Debug)]
+pub(crate) enum Change {
+    ConnectionPoint(String),
+    Form(Form),
+    Response { subject: u128, status: Option<u8>, at: Option<Time> },
+    Mirror(Point, Vec<Posted>),
+    Readings(Hex, Vec<Posted>),
+    DeleteMirror(Hex),
+}
+
+impl Request {
+    pub(crate) fn parse(method: &Method, path: &str, query: &str, body: &[u8]) -> Parsed<Request> {
+        match (method, Path::parse(path).ok_or(Refusal::NotFound)?) {
+            (&Method::GET | &Method::HEAD, path) => Ok(Request::Get(path, Page::parse(query)?)),
+            (&Method::POST, Path::Devices) => xml::parse(body, registration),
+            (&Method::POST, Path::Mirrors) => {
+                let (point, posted) = xml::parse(body, Point::read)?;
+                Ok(Request::Change(point.device, Change::Mirror(point, posted)))
+            }
+            (_, Path::Of(device, part)) => Ok(Request::Change(device, Change::parse(method, device, part, body)?)),
+            _ => Err(Refusal::WrongMethod),
+        }
+    }
+}
+
+impl Change {
+    fn parse(method: &Method, device: Lfdi, part: Part, body: &[u8]) -> Parsed<Change> {
+        let form = |kind| xml::parse(body, |root| Form::read(kind, root)).map(Change::Form);
+        match (method, part) {
+            (&Method::PUT | &Method::POST, Part::ConnectionPoint) => xml::parse(body, |root| {
+                let id =
+                    root.expect("csipaus:ConnectionPoint")?.required("csipaus:connectionPointId", |id| id.text(32));
+                id.map(Change::ConnectionPoint)
+            }),
+            (&Method::PUT, Part::Form(kind)) => form(kind),
+            (&Method::POST, Part::Log) => form(FormKind::LogEvent),
+            (&Method::POST, Part::Responses) => xml::parse(body, |root| response(root, device)),
+            (&Method::POST, Part::Mirror(mrid)) => Ok(Change::Readings(mrid, xml::parse(body, Posted::read_root)?)),
+            (&Method::DELETE, Part::Mirror(mrid)) => Ok(Change::DeleteMirror(mrid)),
+            _ => Err(Refusal::WrongMethod),
+        }
+    }
+}
+
+fn registration(root: Element) -> Parsed<Request> {
+    let root = root.expect("EndDevice")?;
+    Ok(Request::Register {
+        device: root.optional("lFDI", Element::value)?,
+        sfdi: root.required("sFDI", Element::value)?,
+        category: root.optional("deviceCategory", |bits| bits.hex(4))?.map(|bits| bits.value as u32),
+    })
+}
+
+fn response(root: Element, device: Lfdi) -> Parsed<Change> {
+    let root = if root.is("Response") { root } else { root.expect("DERControlResponse")? };
+    if root.required("endDeviceLFDI", Element::value::<Lfdi>)? != device {
+        return Err(Refusal::Invalid("endDeviceLFDI is not the device that the control is for".into()));
+    }
+    let status = root.optional("status", |status| match status.value()? {
+        known @ (1..=14 | 252..=254) => Ok(known),
+        _ => Err(status.invalid()),
+    })?;
+    let subject = root.required("subject", |mrid| mrid.hex(16))?.value;
+    Ok(Change::Response { subject, status, at: root.optional("createdDateTime", Element::value)? })
+}
+
+/// The standard's `Error` has no room for the reasons, so they go to the log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    Malformed(String),
+    Invalid(String),
+    Forbidden,
+    /// Also for another client's device, so that nobody learns which exist.
+    NotFound,
+    WrongMethod,
+    Conflict,
+    TooLarge,
+    TooMany,
+    Unavailable,
+}
+
+impl Refusal {
+    pub(crate) fn status(&self) -> StatusCode {
+        match self {
+            Refusal::Malformed(_) | Refusal::Invalid(_) => StatusCode::BAD_REQUEST,
+            Refusal::Forbidden => StatusCode::FORBIDDEN,
+            Refusal::NotFound => StatusCode::NOT_FOUND,
+            Refusal::WrongMethod => StatusCode::METHOD_NOT_ALLOWED,
+            Refusal::Conflict => StatusCode::CONFLICT,
+            Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Refusal::TooMany => StatusCode::TOO_MANY_REQUESTS,
+            Refusal::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
+    pub(crate) fn body(&self) -> String {
+        let reason = match self {
+            Refusal::Malformed(_) => 0,
+            Refusal::Invalid(_) => 1,
+            _ => return String::new(),
+        };
+        let mut writer = xml::Writer::default();
+        writer.element("Error", &[], |writer| writer.leaf("reasonCode", reason));
+        writer.finish()
+    }
+}

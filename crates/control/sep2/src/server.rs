@@ -1,0 +1,262 @@
+//! Connections and HTTP. Each connection is a task, and holds the fleet's one lock only while an answer is worked out.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, CONTENT_TYPE, LOCATION, RETRY_AFTER};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Response, StatusCode};
+use hyper_util::rt::TokioIo;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::answer::{Outcome, Reply};
+use crate::request::{Refusal, Request};
+use crate::seats::{Party, Seats};
+use crate::tls::{self, Identity};
+use crate::{Enrolment, Fleet, Lfdi, Role, Time, Unsaved, Utility};
+
+const MOST_BODY_BYTES: usize = 64 << 10;
+/// The least that hyper allows.
+const MOST_HEAD_BYTES: usize = 8 << 10;
+
+/// The server's Time. It is set from the calendar once, and then follows the clock of the leases, so that no step of the
+/// calendar can lengthen a control. Servers that replace one another must agree better than the time that takes.
+#[derive(Clone, Copy)]
+pub struct Clock {
+    steady: fn() -> Duration,
+    /// What the calendar said when `steady` said zero.
+    origin: Duration,
+}
+
+impl Clock {
+    pub fn new(steady: fn() -> Duration) -> Clock {
+        let calendar = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Clock { steady, origin: calendar.saturating_sub(steady()) }
+    }
+
+    /// A time of the steady clock, rounded down.
+    pub fn at(&self, steady: Duration) -> Time {
+        (self.origin + steady).as_secs() as Time
+    }
+
+    pub fn now(&self) -> Time {
+        self.at((self.steady)())
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Keep it below the process's limit on open files.
+    pub connections: usize,
+    /// How long a handshake may take, or a request, or the wait for the next. Half of it is allowed for a save.
+    pub patience: Duration,
+}
+
+impl Default for Limits {
+    /// 100,000 clients that each connect once a minute, and stay until they are sent away, hold 13,400 connections.
+    fn default() -> Limits {
+        Limits { connections: 18_000, patience: Duration::from_secs(8) }
+    }
+}
+
+#[derive(Clone)]
+pub struct Server {
+    fleet: Arc<Mutex<Fleet>>,
+    clock: Clock,
+}
+
+fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of the lock has panicked")
+}
+
+impl Server {
+    pub fn new(clock: Clock) -> Server {
+        Server { fleet: Arc::default(), clock }
+    }
+
+    /// Every request waits while this is held.
+    pub fn fleet(&self) -> MutexGuard<'_, Fleet> {
+        locked(&self.fleet)
+    }
+
+    /// Serves until the future is dropped, which ends every connection.
+    pub async fn serve(
+        self,
+        listener: TcpListener,
+        identity: Identity,
+        limits: Limits,
+        utility: impl Utility,
+    ) -> Infallible {
+        let server = self.clone();
+        let tls = tls::config(identity, move |client| server.fleet().clients.contains_key(&client)).into();
+        let seats = Mutex::new(Seats::new(limits.connections));
+        let port = Arc::new(Port { server: self, tls, patience: limits.patience, seats, utility });
+        let (mut tasks, mut seat) = (JoinSet::new(), 0);
+        loop {
+            match listener.accept().await {
+                Ok((stream, from)) => {
+                    seat += 1;
+                    let (party, (held, unseated)) = (Party::stranger(from.ip()), oneshot::channel());
+                    locked(&port.seats).take(party, seat, held, usize::MAX);
+                    tasks.spawn(Connection::new(port.clone(), party, seat).run(stream, unseated));
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+            while tasks.try_join_next().is_some() {}
+        }
+    }
+}
+
+struct Port<U> {
+    server: Server,
+    tls: TlsAcceptor,
+    patience: Duration,
+    seats: Mutex<Seats<oneshot::Sender<Infallible>>>,
+    utility: U,
+}
+
+struct Connection<U> {
+    port: Arc<Port<U>>,
+    party: Mutex<Party>,
+    seat: u64,
+    /// When it last finished a handshake, the head of a request, or an answer. Bytes alone count for nothing.
+    progressed: Mutex<Instant>,
+}
+
+impl<U> Drop for Connection<U> {
+    fn drop(&mut self) {
+        locked(&self.port.seats).leave(*locked(&self.party), self.seat);
+    }
+}
+
+impl<U: Utility> Connection<U> {
+    fn new(port: Arc<Port<U>>, party: Party, seat: u64) -> Connection<U> {
+        Connection { port, party: Mutex::new(party), seat, progressed: Mutex::new(Instant::now()) }
+    }
+
+    async fn run(self, stream: TcpStream, unseated: oneshot::Receiver<Infallible>) {
+        let stalled = async {
+            let deadline = || *locked(&self.progressed) + self.port.patience;
+            while Instant::now() < deadline() {
+                sleep_until(deadline()).await;
+            }
+        };
+        tokio::select! {
+            ending = self.converse(stream) => tracing::debug!(party = ?locked(&self.party), ?ending),
+            () = stalled => {}
+            _ = unseated => {}
+        }
+    }
+
+    fn note_progress(&self) {
+        *locked(&self.progressed) = Instant::now();
+    }
+
+    async fn converse(&self, stream: TcpStream) -> anyhow::Result<()> {
+        stream.set_nodelay(true)?;
+        let stream = self.port.tls.accept(stream).await?;
+        let certificates = stream.get_ref().1.peer_certificates().expect("a certificate is required");
+        let client = Lfdi::of_certificate(&certificates[0]);
+        self.reseat(client);
+        self.note_progress();
+        let service = service_fn(|request| async move {
+            self.note_progress();
+            let reply = self.answer(client, request).await;
+            self.note_progress();
+            Ok::<_, Infallible>(response(reply.inspect_err(|refusal| tracing::debug!(%client, ?refusal))))
+        });
+        let mut http = http1::Builder::new();
+        http.max_buf_size(MOST_HEAD_BYTES).header_read_timeout(None).title_case_headers(true);
+        Ok(http.serve_connection(TokioIo::new(stream), service).await?)
+    }
+
+    fn reseat(&self, client: Lfdi) {
+        let role = self.port.server.fleet().clients.get(&client).map(|client| client.role);
+        let share = if role == Some(Role::Aggregator) { 512 } else { 16 };
+        let stranger = std::mem::replace(&mut *locked(&self.party), Party::Client(client));
+        let mut seats = locked(&self.port.seats);
+        if let Some(held) = seats.leave(stranger, self.seat) {
+            seats.take(Party::Client(client), self.seat, held, share);
+        }
+    }
+
+    async fn answer(&self, client: Lfdi, request: hyper::Request<Incoming>) -> Result<Reply, Refusal> {
+        let Port { server, utility, patience, .. } = &*self.port;
+        let charged = server.fleet().charge(client, server.clock.now());
+        if charged == Err(Refusal::TooMany) {
+            // A refusal costs as much as an answer, so only the wait slows a client that does not listen.
+            sleep(*patience / 8).await;
+        }
+        charged?;
+        let (head, body) = request.into_parts();
+        if body.size_hint().lower() > MOST_BODY_BYTES as u64 {
+            return Err(Refusal::TooLarge);
+        }
+        let body = Limited::new(body, MOST_BODY_BYTES).collect().await.map_err(|error| {
+            match error.is::<LengthLimitError>() {
+                true => Refusal::TooLarge,
+                false => Refusal::Malformed(error.to_string()),
+            }
+        })?;
+        let request = Request::parse(&head.method, head.uri.path(), head.uri.query().unwrap_or(""), &body.to_bytes())?;
+        let outcome = {
+            // The clock is read under the lock, so that the fleet never sees time go back.
+            let mut fleet = server.fleet();
+            fleet.answer(client, request, server.clock.now())?
+        };
+        match outcome {
+            Outcome::Done(reply) => Ok(reply),
+            Outcome::Reported(reply, device, report) => {
+                utility.report(device, report);
+                Ok(reply)
+            }
+            Outcome::Pending(reply, enrolment) => {
+                let refusal = match enrolment {
+                    Enrolment::Register { .. } => Refusal::Forbidden,
+                    Enrolment::ConnectionPoint { .. } => Refusal::Invalid("the connection point is refused".into()),
+                };
+                match timeout(*patience / 2, utility.save(enrolment)).await {
+                    Ok(Ok(())) => Ok(reply),
+                    Ok(Err(Unsaved::Refused)) => Err(refusal),
+                    Ok(Err(Unsaved::Unavailable)) | Err(_) => Err(Refusal::Unavailable),
+                }
+            }
+        }
+    }
+}
+
+fn response(reply: Result<Reply, Refusal>) -> Response<Full<Bytes>> {
+    let mut response = Response::builder();
+    let (status, location, body) = match reply {
+        Ok(Reply::Resource(body)) => (StatusCode::OK, None, body),
+        Ok(Reply::Created(location)) => (StatusCode::CREATED, location, String::new()),
+        Ok(Reply::Changed(location)) => (StatusCode::NO_CONTENT, location, String::new()),
+        Err(refusal) => {
+            response = match refusal {
+                Refusal::TooMany | Refusal::Unavailable => response.header(RETRY_AFTER, 10),
+                Refusal::TooLarge | Refusal::Forbidden => response.header(CONNECTION, "close"),
+                _ => response,
+            };
+            (refusal.status(), None, refusal.body())
+        }
+    };
+    if let Some(location) = location {
+        response = response.header(LOCATION, location.to_string());
+    }
+    if !body.is_empty() {
+        response = response.header(CONTENT_TYPE, "application/sep+xml");
+    }
+    response.status(status).body(body.into()).expect("the headers are sound")
+}

@@ -1,0 +1,6 @@
+//! What clients get from a real server, over TLS on loopback.
+
+mod abuse;
+mod access;
+mod resources;
+mod rig;
