@@ -10,6 +10,8 @@ use crate::Instant;
 /// Packets are lost in runs, so what is unanswered is repeated this often, a round trip apart, before the gaps begin to double.
 const QUICK_TRIES: u32 = 8;
 const MOST_DOUBLINGS: u32 = 10;
+/// A controller that has been heard since the last try is not gone, and a jump may be waiting for it.
+const MOST_WHILE_HEARD: u32 = 2;
 
 /// A record that the gateway has made or read.
 #[derive(Clone, Debug, Default)]
@@ -64,8 +66,6 @@ impl Exchange {
             Theirs::Read { has, sent } => (Some(has), sent.as_ref()),
             _ => (None, None),
         };
-        // It is alive, whether or not it has had the last patch.
-        self.tries = self.tries.min(1);
         if has.is_some_and(|it| it.name == name) {
             return;
         }
@@ -103,20 +103,21 @@ impl Exchange {
         self.has().map(|has| if has.name == own.name { own.edition } else { has.edition })
     }
 
-    /// When something is next to be said, if the controller is to have `own`, and a reply takes up to `timeout`.
-    pub fn due(&self, own: Option<&Version>, timeout: Duration) -> Instant {
+    /// When something is next to be said, if the controller is to have `own`, and a reply takes up to `timeout`. It was last `heard` then.
+    pub fn due(&self, own: Option<&Version>, timeout: Duration, heard: Option<Instant>) -> Instant {
+        let most = if heard > Some(self.sent_at) { MOST_WHILE_HEARD } else { MOST_DOUBLINGS };
         let has_news = |has: &Version| own.is_some_and(|own| own.name != has.name);
         match &self.theirs {
             Theirs::Shown(_) => Instant::NEVER,
             Theirs::Read { has, sent: None } if !has_news(has) => Instant::NEVER,
             _ if self.tries == 0 => Instant::LONG_AGO,
-            _ => self.sent_at + timeout * 2_u32.pow(self.tries.saturating_sub(QUICK_TRIES).min(MOST_DOUBLINGS)),
+            _ => self.sent_at + timeout * 2_u32.pow(self.tries.saturating_sub(QUICK_TRIES).min(most)),
         }
     }
 
     /// Call it when that is due.
     pub fn say(&mut self, own: Option<&Version>, now: Instant) -> Option<RecordTalk> {
-        (self.sent_at, self.tries) = (now, self.tries + 1);
+        (self.sent_at, self.tries) = (now, self.tries.saturating_add(1));
         let Theirs::Read { has, sent } = &mut self.theirs else { return Some(RecordTalk::Show) };
         if sent.is_none() {
             *sent = own.cloned();

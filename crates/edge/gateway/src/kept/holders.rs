@@ -113,14 +113,14 @@ impl Holders {
             let is_current = |(has, own): (&Version, &Version)| record::has_the_same_hosts(&has.record, &own.record);
             let may_wait = !is_host && exchange.has().zip(own).is_some_and(is_current);
             let rests_until = if may_wait { exchange.sent_at + ROUTINE } else { Instant::LONG_AGO };
-            let timeout = out.links.timeout(id) + out.links.queueing();
-            if exchange.due(own, timeout).max(rests_until) <= out.now
+            let (timeout, heard) = (out.links.timeout(id) + out.links.queueing(), out.links.heard(id));
+            if exchange.due(own, timeout, heard).max(rests_until) <= out.now
                 && let Some(talk) = exchange.say(own, out.now)
             {
                 let twice = is_host && out.links.is_lossy() && !out.links.is_strained();
                 out.links.send_copies(id, Message::Record(talk), twice);
             }
-            out.wake_by(exchange.due(own, timeout).max(rests_until));
+            out.wake_by(exchange.due(own, timeout, heard).max(rests_until));
         }
     }
 }

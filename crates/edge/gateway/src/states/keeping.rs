@@ -249,7 +249,7 @@ impl States {
     pub fn save(&mut self, out: &mut Outside) {
         self.keeping.next_save = out.now + SAVE_PERIOD;
         // An older plan may still move a state whose device is leaving. If the state was dropped instead, its revision voids the row.
-        let dropped = self.dropped.iter().map(|it| (&it.state, Revision(it.by.0.saturating_sub(1))));
+        let dropped = self.dropped.iter().map(|it| (&it.state, it.last));
         let all = dropped.chain(self.states.iter().map(|state| (state, self.assigned)));
         let newest = BTreeMap::from_iter(all.map(|it| ((&it.0.device, &it.0.name), it)));
         for (state, revision) in newest.into_values().filter(|(state, _)| state.is_saved()) {

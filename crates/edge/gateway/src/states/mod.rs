@@ -89,6 +89,8 @@ struct State {
 
 struct Dropped {
     state: State,
+    /// The revision of the last assignment that had it.
+    last: Revision,
     /// The revision of the first assignment that lacked it, and when that came.
     by: Revision,
     at: Instant,
@@ -150,13 +152,14 @@ impl States {
                 None => State::afresh(output, spec, revision, &self.keeping.rows, out),
             });
         }
+        let last = std::mem::replace(&mut self.assigned, revision);
         let drop = |state| Dropped {
             state: State { unsaved: None, setting: Setting::None, ..state },
+            last,
             by: revision,
             at: out.now,
         };
         old.into_values().chain(redeclared).for_each(|state| self.dropped.push(drop(state)));
-        self.assigned = revision;
         self.edition += 1;
         // The rows go to the disk in the same edition as the assignment that says what they are.
         self.review_custody(out);

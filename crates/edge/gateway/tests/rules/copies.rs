@@ -219,6 +219,25 @@ fn a_running_gateway_that_skips_a_drop_starts_afresh_but_loses_no_trip_since() {
 }
 
 #[test]
+fn a_gateway_that_hears_of_a_drop_late_keeps_no_row_for_the_states_return() {
+    let mut rig = tripped();
+    rig.deploy(after_the_drop(Plan::new(3, [leased("limit", 0.0)])));
+    rig.deploy(after_the_drop(declaring(4, "x", 0.0)));
+    assert_eq!(latch(&rig), Some(0.0));
+}
+
+#[test]
+fn a_jump_that_a_long_cut_has_held_up_is_made_as_soon_as_a_host_is_heard() {
+    let mut rig = tripped();
+    rig.hosts.iter_mut().for_each(|host| host.keeps_a_record = false);
+    command(&mut rig, next(2.0), Command::Hold);
+    rig.wait(ms(9_000));
+    rig.hosts[0].keeps_a_record = true;
+    command(&mut rig, next(2.0), Command::Hold);
+    assert_eq!(latch(&rig), Some(2.0));
+}
+
+#[test]
 fn a_drop_that_the_gateway_has_seen_does_not_end_the_row_that_came_after_it() {
     let mut rig = tripped();
     rig.keepers.has_leader = false;
