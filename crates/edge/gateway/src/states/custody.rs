@@ -3,23 +3,18 @@
 //! Such a state is missing until its start has caught up, since the disk may be old, and while no permit names its device. Before
 //! then, once its hosts have been heard, a `next` may set it all the same, since that cannot rest on the missing row.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_number::Number;
-use poletop_plan::kept::{Declaration, Drops, SavedState, Series};
-use poletop_plan::{DeviceName, Input, Revision, StateColumn, StateKind, StateSpec};
-use poletop_protocol::leaf::Values;
+use poletop_plan::kept::{SavedState, Series};
+use poletop_plan::{DeviceName, Revision, StateKind};
 
+use super::row::in_order_of;
+use super::saving::Setting;
 use super::{State, States};
 use crate::Instant;
-use crate::kept::rows::{Columns, Rows};
+use crate::kept::rows::Rows;
 use crate::outside::Outside;
 
-/// How often `kept` states are saved if they have moved.
-const SAVE_PERIOD: Duration = Duration::from_secs(60);
-/// A state whose jump has waited this long for the disk or a host is missing, so that what depends on it fails safe.
-const LONGEST_SAVE: Duration = Duration::from_secs(1);
 /// A row that has been missing for longer is not on its way: its gateway is dead, or no leader can hand it over. The time before a
 /// start has caught up does not count, since the row may well be here, and have tripped.
 const LONGEST_HAND_OVER: Duration = Duration::from_secs(5);
@@ -57,7 +52,7 @@ pub(super) struct Keeping {
     progress: Progress,
     /// The editions of the rows that the disk has been given, and that a host has.
     written: u64,
-    copied: u64,
+    pub(super) copied: u64,
     pub(super) next_save: Instant,
     /// Whether a state has been given its row since this was last asked.
     has_an_arrival: bool,
@@ -71,24 +66,6 @@ pub(super) enum Custody {
     Here,
     /// A permit has taken its device away.
     Gone,
-}
-
-/// Whether a `next` has set a state in this start. The first stamps its row even if it changes nothing, since a copy that has yet
-/// to be heard of may differ.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Setting {
-    None,
-    Unstamped,
-    Stamped,
-}
-
-/// A jump that waits for the disk and a host.
-pub(super) struct Unsaved {
-    jump: Values,
-    /// The first editions of the disk and of the rows that have it. `None` until those have been made.
-    editions: Option<(u64, u64)>,
-    since: Instant,
-    is_overdue: bool,
 }
 
 impl Keeping {
@@ -130,7 +107,7 @@ impl Keeping {
         state.custody.is_here() && (state.is_kept() || state.has_been_commanded || self.has_caught_up())
     }
 
-    fn may_have(&self, device: &DeviceName, out: &Outside) -> bool {
+    pub(super) fn may_have(&self, device: &DeviceName, out: &Outside) -> bool {
         self.tenure.is_none_or(|it| it.trust != Trust::Waiting && out.disk.saved().devices.contains(device))
     }
 
@@ -148,7 +125,7 @@ impl Keeping {
     }
 
     /// Gives the disk the rows, if they have changed.
-    fn write(&mut self, out: &mut Outside) {
+    pub(super) fn write(&mut self, out: &mut Outside) {
         if std::mem::replace(&mut self.written, self.rows.edition()) != self.written {
             out.disk.change(|saved| saved.states = self.rows.all().to_vec());
         }
@@ -202,24 +179,9 @@ impl States {
         self.keeping.write(out);
     }
 
-    /// A host has the rows of this edition.
-    pub fn note_copied(&mut self, edition: u64) {
-        self.keeping.copied = self.keeping.copied.max(edition);
-    }
-
     /// Whether any state has been given its row since this was last asked. No earlier answer can have had that.
     pub fn take_arrival(&mut self) -> bool {
         std::mem::take(&mut self.keeping.has_an_arrival)
-    }
-
-    /// Whether this input is a `kept` state whose row may be on its way.
-    pub fn awaits_a_permit(&self, input: &Input, as_of: Revision) -> bool {
-        self.find(input, as_of).is_some_and(|state| state.custody == Custody::Awaited)
-    }
-
-    /// Whether this input is a state that has a row, which the gateway cannot give just now.
-    pub fn withholds(&self, input: &Input, as_of: Revision) -> bool {
-        self.find(input, as_of).is_some_and(|state| state.is_missing() && !state.is_done_without)
     }
 
     /// Each state that has come into the gateway's custody takes the row that is there.
@@ -230,7 +192,8 @@ impl States {
             let has_come = custody.is_here() && !state.custody.is_here();
             if has_come {
                 let row = keeping.rows.find(&state.device, &state.name);
-                state.set(&row.and_then(|row| row_for(row, &state.spec)).unwrap_or_else(|| state.starts()));
+                state
+                    .set(&row.and_then(|row| in_order_of(&state.spec, &row.columns)).unwrap_or_else(|| state.starts()));
                 if row.is_none() {
                     keeping.rows.begin(&state.device, &state.name, state.to_columns(), *assigned);
                 }
@@ -244,49 +207,6 @@ impl States {
         }
         keeping.write(out);
     }
-
-    /// Stamps each row that has moved, and gives it to the disk.
-    pub fn save(&mut self, out: &mut Outside) {
-        self.keeping.next_save = out.now + SAVE_PERIOD;
-        // An older plan may still move a state whose device is leaving. If the state was dropped instead, its revision voids the row.
-        let dropped = self.dropped.iter().map(|it| (&it.state, it.last));
-        let all = dropped.chain(self.states.iter().map(|state| (state, self.assigned)));
-        let newest = BTreeMap::from_iter(all.map(|it| ((&it.0.device, &it.0.name), it)));
-        for (state, revision) in newest.into_values().filter(|(state, _)| state.is_saved()) {
-            let row = self.keeping.rows.find(&state.device, &state.name);
-            if state.setting == Setting::Unstamped
-                || row.and_then(|row| row_for(row, &state.spec)) != Some(state.row_to_save())
-            {
-                self.keeping.rows.set(&state.device, &state.name, state.to_columns(), revision);
-            }
-        }
-        self.keeping.write(out);
-        for state in self.states.iter_mut().filter(|state| state.setting == Setting::Unstamped) {
-            state.setting = Setting::Stamped;
-            if let Some(unsaved) = &mut state.unsaved {
-                unsaved.editions = Some((out.disk.needed(), self.keeping.rows.edition()));
-                out.has_come(unsaved.since + LONGEST_SAVE);
-            }
-        }
-    }
-
-    /// One save does for all the commands of one answer.
-    pub fn save_if_due(&mut self, out: &mut Outside) {
-        let is_due = out.now >= self.keeping.next_save;
-        if self.states.iter().any(|state| state.is_kept() && (is_due || state.setting == Setting::Unstamped)) {
-            self.save(out);
-        }
-    }
-}
-
-/// `None` unless it has just those columns.
-pub(super) fn row_for(saved: &SavedState, spec: &StateSpec) -> Option<Values> {
-    in_order_of(spec, &saved.columns)
-}
-
-pub(super) fn in_order_of(spec: &StateSpec, columns: &Columns) -> Option<Values> {
-    let value = |column: &StateColumn| Some(columns.iter().find(|it| it.0 == column.name)?.1);
-    spec.columns.iter().map(value).collect::<Option<_>>().filter(|_| columns.len() == spec.columns.len())
 }
 
 impl Custody {
@@ -306,18 +226,8 @@ impl State {
             || self.unsaved.as_ref().is_some_and(|unsaved| unsaved.is_overdue)
     }
 
-    /// Whether a deploy since it began has dropped it, though a later one may have declared it again.
-    pub(super) fn has_been_dropped(&self, drops: &Drops) -> bool {
-        let declaration = || Declaration::of(&self.device.table, &self.name, self.columns.iter().map(|it| &**it));
-        drops.has_ended(declaration, self.first_since)
-    }
-
-    fn is_saved(&self) -> bool {
-        self.is_kept() && (self.custody.is_here() || self.unsaved.is_some())
-    }
-
     pub(super) fn take_row(&mut self, row: &SavedState, now: Instant) {
-        self.jump(&row_for(row, &self.spec).unwrap_or_else(|| self.starts()), now);
+        self.jump(&in_order_of(&self.spec, &row.columns).unwrap_or_else(|| self.starts()), now);
         (self.rate, self.unsaved, self.setting) = (None, None, Setting::None);
         if self.custody.is_here() {
             (self.custody, self.missing_since) = (Custody::Awaited, Some(now));
@@ -338,56 +248,11 @@ impl State {
         was_here != custody.is_here()
     }
 
-    pub(super) fn must_save(&self, row: &[Number]) -> bool {
-        self.is_kept() && (self.unsaved.is_some() || !self.custody.is_here() || !self.has_row(row))
-    }
-
-    /// Makes this the jump that waits, and returns true, unless one waits already. Once that is overdue the state
-    /// is missing, so a command cannot rest on its old row, and the latest stands.
-    pub(super) fn await_saving(&mut self, row: &Values, now: Instant) -> bool {
-        self.rate = None;
-        let (since, is_overdue) = match &mut self.unsaved {
-            None => (now, false),
-            Some(waiting) if waiting.jump == *row => {
-                return false;
-            }
-            Some(waiting) if waiting.is_overdue => (waiting.since, true),
-            Some(_) => return false,
-        };
-        self.setting = Setting::Unstamped;
-        self.unsaved = Some(Unsaved { jump: row.clone(), editions: None, since, is_overdue });
-        true
-    }
-
-    /// Jumps once the disk and a host have its row, and goes missing if that is overdue. Returns true if it has done either.
-    pub(super) fn follow_saving(&mut self, keeping: &Keeping, out: &mut Outside) -> bool {
-        let is_done = |(disk, rows)| out.disk.has_synced(disk) && keeping.copied >= rows;
-        if let Some(saved) = self.unsaved.take_if(|unsaved| unsaved.editions.is_some_and(is_done)) {
-            self.jump(&saved.jump, out.now);
-            if keeping.may_have(&self.device, out) {
-                self.custody = Custody::Here;
-            }
-            return true;
-        }
-        let Some(unsaved) = self.unsaved.as_mut().filter(|unsaved| !unsaved.is_overdue) else { return false };
-        unsaved.is_overdue = out.has_come(unsaved.since + LONGEST_SAVE);
-        unsaved.is_overdue
-    }
-
     /// Returns true if rules have begun or ceased to do without it.
     pub(super) fn follow_absence(&mut self, keeping: &Keeping, out: &mut Outside) -> bool {
         let since = self.missing_since.filter(|_| keeping.has_caught_up()).unwrap_or(out.now);
         self.missing_since = self.is_missing().then_some(since);
         let is_over = self.is_missing() && keeping.has_caught_up() && out.has_come(since + LONGEST_HAND_OVER);
         std::mem::replace(&mut self.is_done_without, is_over) != is_over
-    }
-
-    /// With the row that it is about to jump to, if there is one.
-    fn row_to_save(&self) -> Values {
-        self.unsaved.as_ref().map_or_else(|| self.row().collect(), |it| it.jump.clone())
-    }
-
-    pub(super) fn to_columns(&self) -> Columns {
-        self.columns.iter().cloned().zip(self.row_to_save()).collect()
     }
 }
