@@ -10,7 +10,7 @@ use poletop_plan::{
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
-use poletop_protocol::message::{Age, CheckIn, Claim, Message, Narrowing, Receipt};
+use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt, Remit};
 use poletop_protocol::record::{self, RecordTalk};
 use poletop_protocol::timing::LATE;
 
@@ -87,8 +87,8 @@ pub struct Gateways {
     reminders: BTreeMap<NodeId, (Revision, Instant, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
-    /// See [`Receipt::claim`].
-    claims: BTreeMap<NodeId, Claim>,
+    /// See [`Receipt::remit`].
+    remits: BTreeMap<NodeId, Remit>,
     records: BTreeMap<NodeId, record::Kept>,
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
@@ -218,10 +218,10 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
-        self.claims.extend(check_in.claim.map(|claim| (gateway, claim)));
-        let claim = self.claims.get(&gateway).copied();
+        self.remits.extend(check_in.remit.map(|remit| (gateway, remit)));
+        let remit = self.remits.get(&gateway).copied();
         let record = self.records.get(&gateway).map(record::Kept::name).unwrap_or_default();
-        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, claim, record };
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, remit, record };
         out.links.send(gateway, Message::Receipt(receipt));
         self.deposits.offer(gateway, stock, out);
     }

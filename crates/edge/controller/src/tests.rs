@@ -445,7 +445,7 @@ fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
 }
 
 fn check_in(revocations: u32) -> CheckIn {
-    CheckIn { site: None, revision: Revision(0), revocations, request: None, lacks_a_depot: false, claim: None }
+    CheckIn { site: None, revision: Revision(0), revocations, request: None, lacks_a_depot: false, remit: None }
 }
 
 #[test]
@@ -803,7 +803,7 @@ fn a_holder_hands_over_thousands_of_kept_states() {
         revocations: 0,
         request: Some(request),
         lacks_a_depot: false,
-        claim: None,
+        remit: None,
     };
     victim.controller.relay.hear_check_in(gateway, check_in, true);
     victim.exchange();
@@ -887,7 +887,7 @@ fn a_gateway_that_was_hung_up_on_is_told_of_a_change_as_soon_as_it_is_back() {
     let mut victim = Victim::new(false, 0);
     let (gateway, site) = (victim.gateway(), Some(victim.slice.label.site));
     let check_in =
-        CheckIn { site, revision: Revision(1), revocations: 0, request: None, lacks_a_depot: false, claim: None };
+        CheckIn { site, revision: Revision(1), revocations: 0, request: None, lacks_a_depot: false, remit: None };
     victim.say(gateway, Message::CheckIn(check_in));
     victim.controller.out.links.raise_floors(&Floors::from_iter([Floor::new(None, KeyGeneration(2))]));
     let mut newer = victim.slice.clone();

@@ -153,7 +153,7 @@ impl Gateway {
         self.devices.follow(&assignment, out);
         let before =
             self.assignment.as_ref().map_or(Revision(assignment.revision.0.saturating_sub(1)), |it| it.revision);
-        let was_serving = |device: &_| self.permits.right(device, before, out) == Right::Write;
+        let was_serving = |device: &_| self.permits.rights.to(device, before, out) == Right::Write;
         self.devices.states.blind_new_timers(assignment.revision, was_serving, out.disk.saved());
         for leaf in &mut self.leaves {
             let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));

@@ -338,7 +338,7 @@ impl Gateway {
             devices.outputs.ports().iter().filter(|port| port.is_hold() && is_write_only(&port.device, &port.name))
         {
             let name = (port.device.clone(), port.name.clone());
-            if permits.names(&port.device) && !permits.witness.opened.contains_key(&name) {
+            if permits.rights.names(&port.device) && !permits.witness.opened.contains_key(&name) {
                 permits.witness.open(name, out);
             }
         }

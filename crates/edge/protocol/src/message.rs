@@ -165,12 +165,12 @@ pub struct CheckIn {
     /// No depot answers the gateway, or none has brought it a permit, so any controller is to pass the request on.
     pub lacks_a_depot: bool,
     /// Once it has a permit.
-    pub claim: Option<Claim>,
+    pub remit: Option<Remit>,
 }
 
 /// What a gateway may write to. Its hosts remember this for it, in case it loses its disk while there is no leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Remit {
     /// A digest of the devices that both its assignment and its permit have.
     pub devices: u64,
     /// Of its newest plan, or of its assignment if that has none.
@@ -188,8 +188,8 @@ pub struct Receipt {
     pub is_depot: bool,
     /// Whether the controller has lately been overloaded. The gateway then asks it seldom.
     pub is_strained: bool,
-    /// The last [`CheckIn::claim`] that it has had from any start of the gateway.
-    pub claim: Option<Claim>,
+    /// The last [`CheckIn::remit`] that it has had from any start of the gateway.
+    pub remit: Option<Remit>,
     /// Of the record that it keeps for the gateway.
     pub record: record::Name,
 }

@@ -151,7 +151,7 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
         is_assigned: true,
         is_depot: true,
         is_strained: false,
-        claim: None,
+        remit: None,
         record: Default::default(),
     });
     let _thief = Thief::start(&rig, Lies { peak: Some(1_200_000), also: vec![receipt], ..Lies::default() });

@@ -137,14 +137,14 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         revocations: 0,
         request: None,
         lacks_a_depot: false,
-        claim: None,
+        remit: None,
     }));
     pole.send(Message::Receipt(Receipt {
         revision: Revision(9),
         is_assigned: true,
         is_depot: true,
         is_strained: false,
-        claim: None,
+        remit: None,
         record: Default::default(),
     }));
     eventually("all are counted", || rig.totals().controller.forged == 3);

@@ -95,7 +95,7 @@ impl Gateway {
         }
         states.follow_tenure(tenure, kept.progress, out);
         if let Some(tenure) = news {
-            states.forget_rows(|device| permits.names(device) || permits.holds(device), out);
+            states.forget_rows(|device| permits.rights.names(device) || permits.letting_go.holds(device), out);
             permits.copies.review_again();
             kept.taken = Some((tenure.number, assigned));
         }

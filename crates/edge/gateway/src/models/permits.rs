@@ -223,7 +223,7 @@ impl Story {
             Step::DriverLetsGo(_) => {
                 let lapse = gateway.with_driver.take();
                 gateway.is_letting_go = false;
-                gateway.permits.note_let_go(&output().device);
+                gateway.permits.letting_go.note_let_go(&output().device);
                 lapse.into_iter().for_each(|lapse| state.actuate(at, &lapse));
             }
             Step::Sync(_) => {
@@ -256,7 +256,7 @@ impl Story {
         }
         gateway.outputs.advance(&mut out);
         if self.has(Flaw::DoesNotWaitForItsDriver) {
-            gateway.permits.note_let_go(&output().device);
+            gateway.permits.letting_go.note_let_go(&output().device);
         }
         if self.has(Flaw::DoesNotWaitForItsDisk) {
             out.disk.note_synced(out.disk.needed());
@@ -354,7 +354,7 @@ const MOVED: Story = Story { revisions: &[Some(0), Some(1)], most_permits: 4, mo
 const RESTORED: Story = Story { revisions: &[Some(0), Some(0), None, Some(0)], most_permits: 2, ..MOVED };
 
 fn takes(permits: &Permits, permit: &Permit) -> bool {
-    permits.awaits(permit) && !permits.must_let_go_before(&permit.terms)
+    permits.awaits(permit) && !permits.letting_go.must_finish_before(&permit.terms)
 }
 
 #[test]

@@ -50,27 +50,27 @@ impl Outputs {
             // A permit that found the gateway idle gives the right, and lists no override.
             let is_in_service = port.right == Right::Write && port.has_had_an_answer;
             let must_wait = self.saves.lacks_an_override && !is_in_service;
-            port.right = match permits.right(&port.device, assigned, out) {
+            port.right = match permits.rights.to(&port.device, assigned, out) {
                 Right::Failsafe | Right::Write if must_wait => Right::IfVacant,
                 right => right,
             };
             // Only a permit of this start tells a device that has left the grid model from one that has moved.
             if permits.has_one() || served.contains(&port.device) {
-                port.pay(permits.holds(&port.device), out);
+                port.pay(permits.letting_go.holds(&port.device), out);
             }
             let leased = port.last().filter(|last| last.lease.is_some()).map(|last| last.revision);
             if port.right == Right::None && port.let_go(out) {
-                let leased = leased.filter(|_| permits.may_wait_for(&port.device));
+                let leased = leased.filter(|_| permits.letting_go.may_wait_for(&port.device));
                 port.undelivered = leased.map(|revision| (revision, port.declared_failsafe()));
                 leaving.insert(port.device.clone());
             }
         }
         for device in leaving {
             out.notice(format!("lets go of {device}"));
-            permits.await_driver(device.clone());
+            permits.letting_go.await_driver(device.clone());
             out.actions.push_back(Action::LetGo(device));
         }
-        permits.tell_the_driver_whether_to_wait(out);
+        permits.letting_go.tell_the_driver_whether_to_wait(out);
     }
 
     pub fn note_let_go(&mut self, device: &DeviceName) {

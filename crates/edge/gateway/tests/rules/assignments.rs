@@ -79,7 +79,7 @@ fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
                 is_assigned: true,
                 is_depot: true,
                 is_strained: false,
-                claim: None,
+                remit: None,
                 record: Default::default(),
             }),
         );

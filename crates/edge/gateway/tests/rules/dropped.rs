@@ -127,7 +127,7 @@ fn an_old_disk_writes_nothing_to_an_output_that_is_now_declared_hold_whatever_it
     let old = rig.disk.clone();
     rig.deploy(Plan::new(2, [output("limit", SURE)]));
     rig.answer(0, [set(7.0)]);
-    rig.hosts.iter_mut().for_each(|host| host.claim = None);
+    rig.hosts.iter_mut().for_each(|host| host.remit = None);
     rig.restart(old);
     rig.wait(3 * START);
     assert_eq!(rig.written(), [(7.0, Rule)]);

@@ -17,7 +17,7 @@ use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
 use poletop_protocol::edge::Header;
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{Channel, Claim, Message, Note, Receipt, encode};
+use poletop_protocol::message::{Channel, Message, Note, Receipt, Remit, encode};
 use poletop_protocol::record;
 use poletop_protocol::{Frame, Instant};
 
@@ -298,7 +298,7 @@ pub struct Host {
     /// The plan of each note that has wanted this host.
     pub wanted: Vec<PlanName>,
     pub check_ins: u32,
-    pub claim: Option<Claim>,
+    pub remit: Option<Remit>,
     pub record: record::Kept,
     /// Whether it hears what the gateway says of that.
     pub keeps_a_record: bool,
@@ -336,7 +336,7 @@ impl Host {
             old_plans_readings: None,
             wanted: Vec::new(),
             check_ins: 0,
-            claim: None,
+            remit: None,
             record: record::Kept::default(),
             keeps_a_record: true,
             record_bytes: Vec::new(),
@@ -362,7 +362,7 @@ impl Host {
                 }
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;
-                    self.claim = check_in.claim.or(self.claim);
+                    self.remit = check_in.remit.or(self.remit);
                     let revision = Revision(self.plan.revision);
                     if revision > check_in.revision && self.is_assigned {
                         self.links.send(id(GATEWAY), self.plan.message());
@@ -382,7 +382,7 @@ impl Host {
                         is_assigned: self.is_assigned,
                         is_depot: true,
                         is_strained: self.is_strained,
-                        claim: self.claim,
+                        remit: self.remit,
                         record: self.record.name(),
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
