@@ -11,6 +11,7 @@ mod overrides;
 mod reach;
 mod revisions;
 mod starts;
+mod stops;
 mod tally;
 mod troubles;
 mod verdict;

@@ -14,6 +14,7 @@ use poletop_scenario::{Override, Overriding, cells};
 use crate::checks::convergence::{Unrest, saved_as};
 use crate::history::History;
 use crate::reach::{Reach, Span};
+use crate::stops::stopped_outputs;
 
 /// For an override or a lift to be in force wherever it can reach, as for any other change.
 pub const WITHIN: Duration = Duration::from_secs(5);
@@ -28,7 +29,7 @@ pub struct Overrides<'a> {
 /// An override that was not refused.
 pub struct Imposed<'a> {
     pub operation: &'a Operation,
-    pub terms: &'a Override,
+    pub terms: Override,
     /// The earliest and the latest that the keepers can have lifted it.
     pub lifted: Span,
     /// For each deploy that it may have met: the leased devices that belonged to its rows, each with its gateway.
@@ -49,17 +50,17 @@ struct Bound<'o, 'a> {
 
 impl<'a> Overrides<'a> {
     pub fn new(record: &'a Record) -> Self {
-        let imposed = record.run.overrides.iter().filter_map(|OverrideRequest { operation, asked }| match asked {
-            Overriding::Override(terms) if operation.answer != Answer::Refused => Some(Imposed {
-                operation,
-                terms,
-                lifted: lifted(record, operation, terms),
-                members: members_by_deploy(record, operation.sent, terms),
-                confirmed: record.plant.obedience.confirmed.get(&operation.request),
-            }),
-            _ => None,
-        });
-        Overrides { imposed: imposed.collect(), reach: Reach::by_way_of_hosts(record) }
+        let mut imposed = Vec::new();
+        for OverrideRequest { operation, asked } in &record.run.overrides {
+            let (Overriding::Override(terms), false) = (asked, operation.answer == Answer::Refused) else { continue };
+            let (lifted, members) = (lifted(record, operation, terms), members_by_deploy(record, operation.sent, terms));
+            let others = if terms.is_a_stop() { stopped_outputs(record, members.keys().next()) } else { Vec::new() };
+            let confirmed = record.plant.obedience.confirmed.get(&operation.request);
+            imposed.push(Imposed { operation, terms: terms.clone(), lifted, members, confirmed });
+            let other = |(terms, members)| Imposed { operation, terms, lifted, members, confirmed: None };
+            imposed.extend(others.into_iter().map(other));
+        }
+        Overrides { imposed, reach: Reach::by_way_of_hosts(record) }
     }
 
     pub fn of(&self, history: &History) -> Bounds<'_, 'a> {
@@ -144,7 +145,7 @@ impl Imposed<'_> {
 impl Bounds<'_, '_> {
     /// Those that had been asked for, and whose lifts need not yet have reached the device.
     fn possible(&self, at: Time) -> impl Iterator<Item = &Override> + Clone {
-        self.0.iter().filter(move |it| (it.arrives.0..=it.leaves.1).contains(&at)).map(|it| it.imposed.terms)
+        self.0.iter().filter(move |it| (it.arrives.0..=it.leaves.1).contains(&at)).map(|it| &it.imposed.terms)
     }
 
     pub fn may_apply(&self, at: Time) -> bool {

@@ -6,11 +6,13 @@ use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::overrides::Stop;
+
 /// What a gateway does with an output when no rule speaks for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutputKind {
     /// A setpoint that falls back to this value when its lease ends.
-    Leased { failsafe: Number, take: Option<Take> },
+    Leased { failsafe: Number, take: Option<Take>, stop: Stop },
     /// A setpoint declared `hold`. The device is left as it is.
     Hold(Repeats),
     /// A state, which the gateway keeps and reports as the input of the same name.
@@ -139,11 +141,15 @@ impl Command {
 impl OutputKind {
     /// One that declares nothing else.
     pub fn leased(failsafe: Number) -> OutputKind {
-        OutputKind::Leased { failsafe, take: None }
+        OutputKind::Leased { failsafe, take: None, stop: Stop::Failsafe }
     }
 
     pub fn take(&self) -> Option<Take> {
         if let OutputKind::Leased { take, .. } = self { *take } else { None }
+    }
+
+    pub fn stop(&self) -> Stop {
+        if let OutputKind::Leased { stop, .. } = self { *stop } else { Stop::Never }
     }
 
     /// The value that a leased output falls back to. The other kinds have none.

@@ -56,9 +56,9 @@ pub struct Headcount {
 /// A gateway's answer to that. It gives none until its disk has the subject.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
-    /// How many of its devices have been seen with a value that the subject allows.
+    /// How many outputs of its devices have been seen with a value that the subject allows.
     pub devices: u32,
-    /// The ids of the others, with what is known of each.
+    /// The others, each as `output/id`, with what is known of each.
     pub others: Vec<(Arc<str>, Standing)>,
 }
 

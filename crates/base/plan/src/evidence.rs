@@ -20,6 +20,8 @@ pub enum Standing {
     Seen,
     /// It refuses the value, or holds or produces more than the bounds allow.
     Contradicted,
+    /// A stop holds it at its fail-safe, and that is not 0.
+    Running,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,7 +36,7 @@ pub struct Evidence {
 impl Standing {
     /// Whether waiting could bring nothing better.
     pub fn is_settled(self) -> bool {
-        matches!(self, Standing::Sent | Standing::Acknowledged | Standing::Seen)
+        matches!(self, Standing::Sent | Standing::Acknowledged | Standing::Seen | Standing::Running)
     }
 
     /// For an operator.
@@ -45,6 +47,7 @@ impl Standing {
             Standing::Acknowledged => "acknowledged: it cannot be read back",
             Standing::Seen => "seen",
             Standing::Contradicted => "CONTRADICTED: it refuses the value, or holds or produces one out of bounds",
+            Standing::Running => "RUNNING: it has an output at a fail-safe that is not 0",
         }
     }
 }

@@ -8,9 +8,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{DeviceName, NodeId};
 
-/// The name of the override that a stop makes, and the output that it holds at zero.
+/// The name of the override that a stop makes, and the output that it holds at zero. It holds any other as its [`Stop`] says.
 pub const STOP: &str = "stop";
 pub const LIMIT: &str = crate::vocabulary::LIMIT;
+/// What a stop is called once it covers only the devices of the gateways that it was taken back from.
+pub const LOST_STOP: &str = "lost-stop";
+
+/// What a stop does with an output other than `limit`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stop {
+    /// It counts as stopped only if that is 0.
+    Failsafe,
+    At(Number),
+    Never,
+}
 
 /// What some overrides allow an output. The default allows anything.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -52,6 +63,32 @@ pub struct Cover {
     pub gateway: NodeId,
     pub table: Arc<str>,
     pub ids: Vec<Arc<str>>,
+}
+
+impl Stop {
+    /// `None` if it leaves the output running.
+    pub fn value(self, failsafe: Option<Number>) -> Option<Number> {
+        match self {
+            Stop::Failsafe => failsafe,
+            Stop::At(value) => Some(value),
+            Stop::Never => None,
+        }
+    }
+}
+
+impl Override {
+    pub fn is_a_stop(&self) -> bool {
+        [STOP, LOST_STOP].contains(&&*self.name) && self.output == LIMIT && self.allowed == Allowed::NO_POWER
+    }
+
+    /// What it says of one output that it [bounds](Piece::bounds), which a stop holds at this value. `None` if it leaves that alone.
+    pub fn applied_to(&self, output: &str, stopped_at: Option<Number>) -> Option<Override> {
+        if self.output == output {
+            return Some(self.clone());
+        }
+        let allowed = Allowed { at_least: Some(stopped_at?), at_most: stopped_at };
+        Some(Override { output: output.to_owned(), allowed, ..self.clone() })
+    }
 }
 
 impl Allowed {
@@ -111,6 +148,6 @@ impl Piece {
 
     pub fn bounds(&self, device: &DeviceName, output: &str) -> bool {
         let has_it = |cover: &Cover| cover.table == device.table && cover.ids.contains(&device.id);
-        self.of.output == output && (self.reach == Reach::Everywhere || self.covers().iter().any(has_it))
+        (self.of.output == output || self.of.is_a_stop()) && (self.reach == Reach::Everywhere || self.covers().iter().any(has_it))
     }
 }

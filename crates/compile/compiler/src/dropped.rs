@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{Gateways, Grid, Number, Program, Sheet};
+use poletop_language::{Gateways, Grid, Number, Program, Sheet, Stop};
 use poletop_plan::{DeviceName, Dropped, DroppedByGateway, NodeId, Output, OutputKind, Revision, SiteId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,8 @@ pub struct DroppedOutput {
     pub columns: Vec<String>,
     /// The deploy that dropped it.
     pub since: Revision,
+    /// As it was declared.
+    pub stop: Stop,
     pub devices: Vec<LeftDevice>,
 }
 
@@ -100,7 +102,7 @@ impl Placing<'_> {
         let (names, mut by_site) = (Gateways::of(grid), BTreeMap::<Site, DroppedByGateway>::new());
         let mut sites = FxHashMap::from_iter(scopes.all().flat_map(seats_in));
         let by_id = BTreeMap::from_iter((0..site_list.controllers.len() as Site).map(|it| (site_list.site_id(it), it)));
-        for &DroppedOutput { ref name, ref table, since, ref devices, .. } in self.outputs.iter().copied() {
+        for &DroppedOutput { ref name, ref table, since, stop, ref devices, .. } in self.outputs.iter().copied() {
             let Some((sheet, id)) = grid.sheets.get(table).and_then(|it| Some((it, it.column("id")?))) else {
                 continue;
             };
@@ -111,16 +113,11 @@ impl Placing<'_> {
                 let otherwise = || site_list.seats.of_gateway(&gateway).or(by_id.get(&left.site).copied()).unwrap_or(0);
                 let site = *sites.entry(NodeId::of(&gateway)).or_insert_with(otherwise);
                 let device = DeviceName { table: table.clone(), id: left.id.clone() };
-                let output = Output { device, name: name.clone(), kind: left.kind() };
+                let kind = OutputKind::Leased { failsafe: left.failsafe, take: None, stop };
+                let output = Output { device, name: name.clone(), kind };
                 by_site.entry(site).or_default().entry(gateway.into()).or_default().push(Dropped { output, since });
             }
         }
         by_site
-    }
-}
-
-impl LeftDevice {
-    fn kind(&self) -> OutputKind {
-        OutputKind::leased(self.failsafe)
     }
 }

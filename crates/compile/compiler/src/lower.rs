@@ -217,7 +217,7 @@ impl<'a> Lowering<'a> {
                     _ => None,
                 };
                 let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
-                (relation, OutputKind::Leased { failsafe, take })
+                (relation, OutputKind::Leased { failsafe, take, stop: self.ground.relation(cell).stop })
             }
         };
         Output { device: self.device(cell), name: self.names[named].clone(), kind }

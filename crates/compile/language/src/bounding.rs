@@ -76,7 +76,7 @@ impl Program {
     }
 
     /// The rules by which a fact or a schedule may hold a device back, and that bound nothing for want of a `take`. Each comes
-    /// with that relation.
+    /// with that relation, which no `failsafe` rule of the output needs.
     pub fn loose_restraints(&self) -> Vec<(RuleId, RelationId)> {
         self.loose_rules(&OwnRows::of_schedules(self), is_an_order)
     }
@@ -91,7 +91,11 @@ impl Program {
             let head = &self.relations[rule.head];
             let lacks_a_take = !rule.failsafe && head.kind == Kind::Output { take: None } && head.role == Role::Plain;
             let is_loose = lacks_a_take && own.are_all_that_is_read(rule) && self.may_hold_back(rule);
-            Some((id, is_loose.then(|| self.first_behind(rule, is_a_cause))??))
+            let failsafes = self.rules.iter().filter(|other| other.failsafe && other.head == rule.head);
+            let is_ignored = |cause: &Relation| {
+                failsafes.clone().all(|failsafe| self.first_behind(failsafe, |it| it.name == cause.name).is_none())
+            };
+            Some((id, is_loose.then(|| self.first_behind(rule, |it| is_a_cause(it) && is_ignored(it)))??))
         };
         self.rules.iter().enumerate().filter_map(loose).collect()
     }

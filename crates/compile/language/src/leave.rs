@@ -11,7 +11,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Diagnostic, Number, Program, Relation, Type};
+use crate::{Diagnostic, Number, Program, Relation, Stop, Type};
 
 /// By output: a number, a column of its devices' table, or [`UNWRITTEN`].
 pub type Leave = BTreeMap<String, String>;
@@ -74,8 +74,9 @@ fn constant(old: &Program, new: &Program, output: &Relation, value: &str) -> Res
     };
     let key = if device == table { device.clone() } else { format!("{device}: {table}") };
     let rule = format!("{name}(Device, {term}) if {table}({}).", terms.join(", "));
+    let stop = if let Stop::At(value) = output.stop { format!(" stop {}", value.short()) } else { String::new() };
     Ok(format!(
         "\n// Added by `--leave {name}={value}`, since the program before this one set `{name}`.\n\
-         output {name}({key}; {unit}: number) at {device}.\nfailsafe {rule}\n{rule}\n"
+         output {name}({key}; {unit}: number) at {device}{stop}.\nfailsafe {rule}\n{rule}\n"
     ))
 }

@@ -34,6 +34,9 @@ pub use source::{Source, Span};
 /// The output that bounds a device's power.
 pub const LIMIT: &str = "limit";
 
+/// The table whose rows operators know devices by.
+pub const FEEDER: &str = "feeder";
+
 /// The longest program, in bytes.
 pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
 

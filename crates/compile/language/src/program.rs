@@ -33,7 +33,11 @@ pub struct Program {
     pub strata: Vec<Stratum>,
     /// The text literals that stand for ids. Only a grid can say whether they name anything.
     pub named_ids: Vec<NamedId>,
+    /// The static view that says which feeder each row of one table is on now.
+    pub topology: Option<RelationId>,
     pub warnings: Diagnostics,
+    /// Why it is refused if it is new. One that is in force already goes on running.
+    pub hazards: Diagnostics,
 }
 
 #[derive(Clone, Debug)]
@@ -55,8 +59,13 @@ pub type VariableId = usize;
 
 impl Program {
     pub(crate) fn empty(source: Arc<Source>) -> Program {
-        let (relations, rules, strata, named_ids, warnings) = Default::default();
-        Program { source, relations, rules, strata, named_ids, warnings }
+        let (relations, rules, strata, named_ids, warnings, hazards) = Default::default();
+        Program { source, relations, rules, strata, named_ids, topology: None, warnings, hazards }
+    }
+
+    /// For a program that is not in force yet.
+    pub fn refusing_hazards(self) -> Result<Program, Diagnostics> {
+        self.hazards.clone().or_accept(self)
     }
 
     /// Whether this is a table whose key is `id`, so that other rows can name its rows.
@@ -143,10 +152,23 @@ pub struct Relation {
     pub live: bool,
     /// For a state: outputs take its row as it is. They do not fail safe for the readings behind it, and it bounds no fail-safe.
     pub stands: bool,
+    /// For a leased output other than `limit`.
+    pub stop: Stop,
     /// Only on the views of running totals that the compiler adds for itself: how a key is compared with a threshold.
     pub running: Option<Compare>,
     /// The declaration, or the head of the first rule.
     pub span: Span,
+}
+
+/// What the stop does with an output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stop {
+    /// Its declaration does not say.
+    #[default]
+    Failsafe,
+    At(Number),
+    /// `stop none` leaves it running.
+    Never,
 }
 
 /// What sets a relation apart from others of its [`Kind`].

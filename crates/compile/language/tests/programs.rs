@@ -43,7 +43,7 @@ fn the_examples_have_no_warnings() {
     let paths = fs::read_dir("../../../examples/programs").unwrap().map(|entry| entry.unwrap().path());
     for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "rules")) {
         let program = check_file(&path).unwrap_or_else(|errors| panic!("{errors}"));
-        assert!(program.warnings.is_empty(), "{}", program.warnings);
+        assert!(program.warnings.is_empty() && program.hazards.is_empty(), "{}{}", program.warnings, program.hazards);
     }
 }
 

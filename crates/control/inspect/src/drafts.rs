@@ -34,6 +34,8 @@ pub fn check(snapshot: &Snapshot, draft: &Draft) -> Checked {
 
 fn try_out(snapshot: &Snapshot, draft: &Draft) -> Result<(Diagnostics, Option<Report>), Diagnostics> {
     let program = poletop_language::check(&draft.program.name, &draft.program.text)?;
+    let is_in_force = snapshot.program().is_some_and(|it| it.text == draft.program.text);
+    let program = if is_in_force { program } else { program.refusing_hazards()? };
     let mut warnings = program.warnings.clone();
     if !draft.plan {
         return Ok((warnings, None));

@@ -52,20 +52,16 @@ impl Output {
     }
 
     /// By its gateway's word, or else by the keepers'.
-    pub fn overrides<'a>(
-        &self,
-        reported: Option<&'a OutputReport>,
-        world: &Atlas,
-        saved: &'a Bounds,
-    ) -> Vec<&'a Override> {
+    pub fn overrides(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Vec<Override> {
         if let Some(reported) = reported {
-            return reported.overrides.iter().collect();
+            return reported.overrides.clone();
         }
         let (program, (name, id)) = (&world.program, &self.port);
         let table = program.relation_named(name).and_then(|output| program.relations[output].device_table());
         let device =
             table.map(|table| DeviceName { table: program.relations[table].name.as_str().into(), id: id.clone() });
-        device.map(|device| saved.overrides_of(&device, name)).unwrap_or_default()
+        let stopped_at = self.kind.stop().value(self.kind.failsafe());
+        device.map(|device| saved.overrides_of(&device, name, stopped_at)).unwrap_or_default()
     }
 
     /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed.
@@ -150,8 +146,9 @@ impl Picture<'_> {
             if let Some(reported) = reported.get(&(name, id)) {
                 return reported.written.filter(|_| reported.failure.is_none()).map(|it| it.value.to_f64());
             }
-            let table = self.world.dropped.iter().find(|it| it.name == **name)?.table.as_str().into();
-            let allowed = self.overrides.allowed(&DeviceName { table, id: id.clone() }, name);
+            let output = self.world.dropped.iter().find(|it| it.name == **name)?;
+            let device = DeviceName { table: output.table.as_str().into(), id: id.clone() };
+            let allowed = self.overrides.allowed(&device, name, output.stop.value(Some(Number::from_f64(failsafe))));
             allowed.includes(Number::from_f64(failsafe)).then_some(failsafe)
         };
         let standing = |port: &Port, setpoint: Setpoint| Standing {

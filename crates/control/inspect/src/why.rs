@@ -271,7 +271,7 @@ impl Subject<'_> {
             overrides: self
                 .output
                 .overrides(reported, self.world, self.overrides)
-                .into_iter()
+                .iter()
                 .map(Into::into)
                 .collect(),
         }

@@ -103,12 +103,23 @@ pub struct Confirmations {
     pub confirmed: usize,
     /// The others, each as `table/id`.
     pub unconfirmed: Vec<String>,
-    /// What is known of each of those: `unknown`, `sent`, `acknowledged` or `contradicted`.
+    /// What is known of each of those: `unknown`, `sent`, `acknowledged`, `contradicted` or `running`.
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, String>)]
     pub standings: BTreeMap<String, Standing>,
+    /// For a stop, the outputs that it does not stop.
+    #[serde(default)]
+    pub left_running: Vec<LeftRunning>,
     /// False while those are still being asked.
     pub is_final: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LeftRunning {
+    pub output: String,
+    /// At how many.
+    pub devices: usize,
+    pub because: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -159,7 +159,8 @@ impl Overrides {
 
     pub fn reported_for(&self, port: &Port, in_full: bool) -> Vec<Override> {
         let brief = |it: Override| Override { owner: String::new(), reason: String::new(), ..it };
-        self.of(port).into_iter().map(|it| Override::clone(it)).map(|it| if in_full { it } else { brief(it) }).collect()
+        let applied = self.of(port).into_iter().filter_map(|it| port.apply(it));
+        applied.map(Arc::unwrap_or_clone).map(|it| if in_full { it } else { brief(it) }).collect()
     }
 
     /// Those that bound one output, each once.
@@ -246,7 +247,7 @@ impl Gateway {
         let is_on_disk = self.out.disk.has_synced(self.overrides.edition);
         let is_seen = move |port: &&Port| is_on_disk && port.evidence().at_best == Standing::Seen;
         self.devices.outputs.ports().iter().filter(is_seen).flat_map(|port| {
-            let its = self.overrides.of(port).into_iter();
+            let its = self.overrides.of(port).into_iter().filter(|terms| *terms.output == *port.name);
             its.filter(|terms| self.standing(port, terms) == Standing::Seen).map(|terms| (&**terms, &port.device))
         })
     }
@@ -324,9 +325,12 @@ impl Gateway {
         let mut confirmation = Confirmation::default();
         for port in self.devices.outputs.ports().iter().filter(|port| port.is_leased()) {
             let Some(piece) = pieces.clone().find(|it| it.bounds(&port.device, &port.name)) else { continue };
-            match self.standing(port, &piece.of) {
+            let Some(terms) = port.apply(&piece.of) else { continue };
+            let is_running = piece.of.is_a_stop() && port.runs_under_a_stop();
+            let standing = self.standing(port, &terms);
+            match if is_running && standing.is_settled() { Standing::Running } else { standing } {
                 Standing::Seen => confirmation.devices += 1,
-                standing => confirmation.others.push((port.device.id.clone(), standing)),
+                standing => confirmation.others.push((format!("{}/{}", port.name, port.device.id).into(), standing)),
             }
         }
         self.out.links.send(from, Message::Headcount(HeadcountTalk::Gateway(headcount, confirmation)));

@@ -65,6 +65,12 @@ class Equipment(Record):
             readings = list(self.measure().items())
             rows = [{"device": device, "input": name, "values": values} for (device, name), values in readings]
             send(type="readings", taken=taken, readings=rows)
+            for status in self.statuses():
+                send(type="status", status="written", **status)
+
+    def statuses(self) -> list[dict[str, object]]:
+        """What it reads back of its outputs."""
+        return []
 
     def offered(self) -> list[str]:
         return self.devices

@@ -27,6 +27,10 @@ class Record:
     def last(self, device: str, output: str = "limit") -> Write:
         return (self.of(device, output) or [{}])[-1]
 
+    def latest(self) -> list[Write]:
+        """The last write to each output."""
+        return [writes[-1] for writes in list(self._by_output.values()) if writes]
+
     def value(self, device: str, output: str = "limit") -> float | None:
         """What was last written, whether or not its lease has ended."""
         return self.last(device, output).get("value")

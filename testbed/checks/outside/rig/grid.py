@@ -24,7 +24,7 @@ def program_text(edition, whole_grid, restless, spare=None, exports=False):
         text += (PROGRAMS / "spare.rules").read_text()
         text += (PROGRAMS / ("by-timekeeper.rules" if spare["timekeepers"] else "by-relay.rules")).read_text()
         is_held = spare["kind"] == "hold"
-        words.update(KIND="hold" * is_held, FAILSAFE="" if is_held else f"failsafe spare(R, -{edition}) if relay(R, _).",
+        words.update(KIND="hold" if is_held else "stop none", FAILSAFE="" if is_held else f"failsafe spare(R, -{edition}) if relay(R, _).",
                      COLUMN=spare["column"], TIMER=spare["timer"], MOST=9999 + edition)
     return Template(text).substitute(words)
 

@@ -44,6 +44,7 @@ impl Check {
     fn check(&self, warnings: &mut Diagnostics) -> Result<(), Diagnostics> {
         let program = poletop_language::load(&self.program)?;
         warnings.0.extend(program.warnings.0.iter().cloned());
+        let program = program.refusing_hazards()?;
         if let Some(folder) = &self.grid {
             let grid = crate::grid_folder::load(folder)?;
             let plan = compile(&program, &grid, &Options::default())?;

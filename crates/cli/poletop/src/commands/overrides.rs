@@ -2,8 +2,9 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::bail;
+use poletop_language::counted;
 use poletop_language::leave::ALL_OTHERS;
-use poletop_operator::api::{Confirmations, OverrideInForce};
+use poletop_operator::api::{Confirmations, LeftRunning, OverrideInForce, STOP};
 use poletop_operator::{Change, HOW_TO_OVERRULE, Outcome, new_request_id, printable};
 use serde::Serialize;
 
@@ -146,7 +147,8 @@ fn is_overruling_confirmed(outcome: &Outcome) -> bool {
     ask()
 }
 
-fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, standings, .. }: &Confirmations) -> Vec<String> {
+fn confirmation_lines(all: &Confirmations) -> Vec<String> {
+    let Confirmations { devices, confirmed, unconfirmed, standings, left_running, .. } = all;
     let heading = match unconfirmed.len() {
         _ if *devices == 0 => {
             "NOTHING CAN BE CONFIRMED: the keepers know of no device that it is on with that output".to_owned()
@@ -160,6 +162,9 @@ fn confirmation_lines(Confirmations { devices, confirmed, unconfirmed, standings
         .into_iter()
         .chain(standings.iter().take(MOST_NAMED).map(|(device, it)| format!("  {device}  {}", it.meaning())))
         .chain(more)
+        .chain(left_running.iter().map(|LeftRunning { output, devices, because }| {
+            format!("NOT STOPPED: `{output}` of {}, since {because}", counted(*devices, "device"))
+        }))
         .collect()
 }
 
@@ -200,5 +205,6 @@ pub fn describe(it: &OverrideInForce) -> String {
         .map_or("NOT KNOWN TO BE SAVED".to_owned(), |at| format!("since {}", local_time(at as i64 * 1_000)));
     let left =
         it.ends_in_s.map(|seconds| format!(", ends in {}", humantime::format_duration(Duration::from_secs(seconds))));
-    format!("{name}: {output} {bounds} on {on}, by {owner}, {since}{} ({reason})", left.unwrap_or_default())
+    let others = if name == STOP { ", and other outputs at their `stop` values" } else { "" };
+    format!("{name}: {output} {bounds} on {on}{others}, by {owner}, {since}{} ({reason})", left.unwrap_or_default())
 }

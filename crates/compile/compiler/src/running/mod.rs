@@ -189,6 +189,7 @@ fn add_view(
         home: Home::Free,
         live,
         stands: false,
+        stop: Default::default(),
         running,
         span,
     });

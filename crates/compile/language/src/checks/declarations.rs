@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::Checker;
 use crate::diagnostic::words::{closest, counted, with_article};
 use crate::syntax::tree::{self, Clause, Declaration, Form};
-use crate::{CONTROLLER, Column, Diagnostic, Home, Kind, Relation, RelationId, Role, Span, Type};
+use crate::{CONTROLLER, Column, Diagnostic, Home, Kind, Relation, RelationId, Role, Span, Stop, Type};
 
 impl<'a> Checker<'a> {
     pub(super) fn declare(&mut self) {
@@ -25,6 +25,7 @@ impl<'a> Checker<'a> {
             self.type_columns(relation, declaration);
             self.check_shape(relation, declaration);
             self.check_ranges(relation, declaration);
+            self.check_stop(relation, declaration);
         }
     }
 
@@ -85,7 +86,7 @@ impl<'a> Checker<'a> {
         let (mut kind, mut role) = (declaration.kind, declaration.role);
         for &(clause, span) in &declaration.clauses {
             let problem = match (clause, &mut kind) {
-                (Clause::At(_) | Clause::As(_) | Clause::Everywhere, _) => continue,
+                (Clause::At(_) | Clause::As(_) | Clause::Everywhere | Clause::Stop(_) | Clause::Topology, _) => continue,
                 (Clause::Optional, Kind::Input { optional: optional @ false }) => {
                     *optional = true;
                     continue;
@@ -282,6 +283,7 @@ fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relatio
         home: Home::Free,
         live: kind.is_input(),
         stands: false,
+        stop: Stop::Failsafe,
         running: None,
         span,
     }

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::Checker;
 use crate::diagnostic::words::closest;
 use crate::syntax::tree;
-use crate::{CONTROLLER, Kind, Role, Type};
+use crate::{CONTROLLER, Kind, Role, Span, Type};
 
 impl Checker<'_> {
     pub(super) fn lint(&mut self) {
@@ -37,14 +37,15 @@ impl Checker<'_> {
 
     fn lint_loose_restraints(&mut self) {
         for (rule, order) in self.program.loose_restraints() {
-            self.warn(|c| {
-                let (output, order) = (c.name(c.program.rules[rule].head), c.name(order));
-                let title = format!("in fail-safe, `{output}` ignores `{order}`");
-                c.error(title, c.written[rule].head.span, "this stops applying when a sensor or the hosts are lost")
-                    .help(format!(
-                        "declare `{output}` with `take min` or `take max`, so that this rule bounds its fail-safe"
-                    ))
-            });
+            let output = self.program.rules[rule].head;
+            let (name, end) = (self.name(output), Span::point(self.program.relations[output].span.end));
+            let title = format!("in fail-safe, `{name}` would ignore `{}`", self.name(order));
+            let error = self
+                .error(title, self.written[rule].head.span, "this stops applying when a sensor or the hosts are lost")
+                .fix("under `take min`, or `take max`, this rule bounds the fail-safe too", end, " take min");
+            if !self.program.hazards.is_full() {
+                self.program.hazards.push(error);
+            }
         }
     }
 

@@ -26,9 +26,11 @@ mod ranges;
 mod rules;
 mod silence;
 mod states;
+mod stops;
 mod strata;
 mod sweeps;
 mod timers;
+mod topology;
 mod types;
 mod uses;
 
@@ -84,6 +86,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     checker.classify_timers();
     checker.find_measured();
     checker.check_sweeps();
+    checker.check_topology();
     if checker.errors.is_empty() {
         checker.lint();
         checker.enforce_ranges();

@@ -25,7 +25,7 @@ impl Checker<'_> {
         }
     }
 
-    fn signed(&mut self, literal: Signed) -> Option<Number> {
+    pub(super) fn signed(&mut self, literal: Signed) -> Option<Number> {
         self.number(literal.digits, literal.span).map(|size| if literal.negative { size.negated() } else { size })
     }
 

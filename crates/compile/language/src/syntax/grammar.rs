@@ -91,6 +91,8 @@ fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
         keyword("hold").to(Clause::Hold),
         keyword("kept").to(Clause::Kept),
         keyword("stands").to(Clause::Stands),
+        keyword("stop").ignore_then(signed().map(Some).or(keyword("none").to(None))).map(Clause::Stop),
+        keyword("topology").to(Clause::Topology),
         keyword("take").ignore_then(take).map(Clause::Take),
     ));
     kind.labelled("a declaration")
@@ -104,15 +106,18 @@ fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
         })
 }
 
-fn column<'t, 'a: 't>() -> impl Grammar<'t, 'a, Column<'a>> {
-    let signed = (symbol("-").or_not().then(select! { Token::Number(digits) => digits }))
+fn signed<'t, 'a: 't>() -> impl Grammar<'t, 'a, Signed<'a>> {
+    (symbol("-").or_not().then(select! { Token::Number(digits) => digits }))
         .map_with(|(sign, digits), e| Signed { negative: sign.is_some(), digits, span: e.span() })
-        .labelled("a number");
-    let range = (signed.clone().then_ignore(symbol("..")).then(signed.clone()))
+        .labelled("a number")
+}
+
+fn column<'t, 'a: 't>() -> impl Grammar<'t, 'a, Column<'a>> {
+    let range = (signed().then_ignore(symbol("..")).then(signed()))
         .map_with(|(low, high), e| (Name { text: "number", span: e.span() }, Some([low, high])));
     let ty = word("").map(|name| (name, None)).or(range).labelled("a type");
     // Few columns have a start, so it is left out of what an error says was expected.
-    let start = select! { Token::Word("starts") => () }.ignore_then(signed);
+    let start = select! { Token::Word("starts") => () }.ignore_then(signed());
     group((column_name(), symbol(":").ignore_then(ty).or_not(), start.or_not())).map(|(name, ty, start)| Column {
         name,
         ty: ty.map(|(name, _)| name),

@@ -67,6 +67,9 @@ pub enum Clause<'a> {
     Hold,
     Kept,
     Stands,
+    /// With no value, `stop none`.
+    Stop(Option<Signed<'a>>),
+    Topology,
 }
 
 /// The word before the head of a state's rule.

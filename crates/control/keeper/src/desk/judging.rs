@@ -143,6 +143,9 @@ impl Keeper {
 
     /// The job has accepted the first few of the batch, or refused the very first.
     pub(super) fn finish_judging(&mut self, mut batch: Vec<Asked>, result: Result<Product, String>) {
+        if result.as_ref().is_ok_and(|product| product.assumes_no_stop) && self.has_logged_a_stop() {
+            return self.desk.requests.put_back(batch);
+        }
         // Only the first can be refused. Any others are single rows, which the margin allows for.
         let lack_of_room =
             |product: &Product| self.lack_of_room_for(product.edits.first()?, product.gained_by_overrides);
@@ -205,6 +208,7 @@ impl Keeper {
             unfit: _,
             is_afresh: _,
             gained_by_overrides: _,
+            assumes_no_stop: _,
         } = product;
         let (mut answers, mut changes) = (Vec::new(), Vec::new());
         for (((request, record), edit), revision) in

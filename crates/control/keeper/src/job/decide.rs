@@ -11,7 +11,7 @@ use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
 use crate::ledger::{Content, Deploy, Edit, Fact, GridModel};
 use crate::overrides::Outline;
-use crate::{Change, Request, signing_again, spell};
+use crate::{Change, ProgramText, Request, signing_again, spell};
 
 /// How a delete names the grid model's own row.
 const OF_THE_MODEL: Revision = Revision(0);
@@ -61,6 +61,7 @@ impl Judge<'_> {
                 refuse("a deploy needs a program, a grid model, or both")
             }
             Change::Deploy { program, grid, .. } => {
+                program.iter().try_for_each(|program| self.refuse_hazards(program))?;
                 let program = program.map(Arc::new).or(content.deploys.last().map(|deploy| deploy.program.clone()));
                 let Some(program) = program else { return refuse("the first deploy needs a program") };
                 Ok(match (content.model(), grid) {
@@ -106,7 +107,10 @@ impl Judge<'_> {
             }
             Change::Rollback { to, .. } => self.roll_back(to.map(Revision)),
             Change::Restore { .. } => refuse("a restore has no preview"),
-            Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
+            Change::Shadow { program } => {
+                self.refuse_hazards(&program)?;
+                Ok(Edit::Shadow(Some(Arc::new(program))))
+            }
             Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
             Change::Promote { fingerprint, .. } => self.promote(&fingerprint),
             Change::Drop => Ok(Edit::Shadow(None)),
@@ -132,6 +136,14 @@ impl Judge<'_> {
                 Ok(Edit::Settle { device, output, delivery: Delivery::Acknowledged })
             }
         }
+    }
+
+    /// The program in force may be deployed again, as with a new grid model.
+    fn refuse_hazards(&self, ProgramText { name, text }: &ProgramText) -> Result<(), Diagnostics> {
+        if self.content.deploys.last().is_none_or(|deploy| deploy.program.text != *text) {
+            poletop_language::check(name, text)?.refusing_hazards()?;
+        }
+        Ok(())
     }
 
     /// Of rows that have been checked.

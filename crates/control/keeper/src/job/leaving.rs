@@ -100,7 +100,7 @@ fn last_failsafes(
             }
         }
         let columns = output.columns.iter().map(|column| column.name.clone()).collect();
-        Arc::new(DroppedOutput { name, table, columns, since, devices })
+        Arc::new(DroppedOutput { name, table, columns, since, stop: output.stop, devices })
     };
     Ok(outputs.iter().map(describe).collect())
 }

@@ -11,6 +11,7 @@ mod restoring;
 mod sealing;
 mod sheets;
 mod shelving;
+mod stopping;
 mod stranding;
 mod transfer;
 mod trial;
@@ -68,7 +69,7 @@ pub struct Job {
     /// For a restore: the leader's calendar, and as much of its history as is needed, oldest first.
     pub(crate) unix_s: u64,
     pub(crate) history: Vec<crate::Record>,
-    /// Those that a deploy could give more devices, or set against a fact.
+    /// Those that a deploy could give more devices, set against a fact, or loosen.
     pub(crate) overrides: Vec<Outline>,
 }
 
@@ -138,6 +139,8 @@ pub(crate) struct Product {
     pub warned: Vec<String>,
     /// For a deploy, the pieces that overrides will gain by it.
     pub gained_by_overrides: Size,
+    /// It is a deploy that could loosen a stop, and was judged while none was in force.
+    pub assumes_no_stop: bool,
     /// Why the boards cannot keep the promises with the plan, if they cannot. Only the job itself reads it.
     #[serde(skip)]
     pub unfit: Diagnostics,
@@ -209,7 +212,7 @@ impl Job {
     }
 
     fn gained_by_overrides(&self, edits: &[Edit]) -> Size {
-        let deploy = edits.iter().find(|edit| edit.is_deploy() && !self.overrides.is_empty());
+        let deploy = edits.iter().find(|edit| edit.is_deploy() && !self.overrides.iter().all(Outline::is_a_stop));
         let gained = |edit: &Edit| growth(&self.overrides, &self.content, &self.after(edits), edit.is_rollback());
         deploy.and_then(gained).unwrap_or_default()
     }
@@ -288,6 +291,12 @@ impl Job {
                     }
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
+                }
+                if edits.iter().any(Edit::is_deploy) && stopping::could_be_loosened(&self.content) {
+                    product.assumes_no_stop = !self.overrides.iter().any(Outline::is_a_stop);
+                    if !product.assumes_no_stop {
+                        stopping::check(&self.content, plan)?;
+                    }
                 }
                 let lot = if let [Edit::RevokeOperator(operator)] = edits { Some(operator.as_str()) } else { None };
                 let (mut entries, mut lineage) = (plan.entries.clone(), plan.lineage.clone());

@@ -90,7 +90,7 @@ fn dropped(old::DroppedOutput { name, table, columns, since, devices }: old::Dro
     let devices = all(devices, |(id, home, failsafe)| {
         Some(LeftDevice { id: id.into(), site: node(home).home_site(), failsafe: number(failsafe)? })
     })?;
-    Some(DroppedOutput { name, table, columns, since: Revision(since), devices })
+    Some(DroppedOutput { name, table, columns, since: Revision(since), stop: Default::default(), devices })
 }
 
 /// Each with the permit's number and the revision of its deploy. It was stored as a row of a device with no id, named `name(columns)`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::belonging::{Belonging, ids_of};
+use poletop_language::belonging::Belonging;
 use poletop_language::{Gateways, Grid, Program, Relation, Role};
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::{Cover, Override, Piece, Reach};
@@ -11,7 +11,7 @@ use poletop_plan::permit::in_batches;
 use poletop_plan::{NodeId, Revision};
 
 use super::overruling::Restraints;
-use crate::ledger::{Content, Pieces, SavedOverride, terms_of};
+use crate::ledger::{Content, Pieces, SavedOverride};
 
 /// With its terms and its seal, a piece then usually fits one datagram.
 const PIECE_BYTES: usize = 450;
@@ -39,19 +39,6 @@ pub struct Covered {
     pub(super) gained: Option<Vec<(Subject, Pieces)>>,
 }
 
-/// Lists the devices that must confirm one override.
-pub struct CensusJob {
-    pub(super) content: Arc<Content>,
-    pub(super) pieces: Pieces,
-}
-
-#[derive(Default)]
-pub struct Census {
-    pub table: String,
-    /// The ids of each gateway's devices.
-    pub devices: BTreeMap<NodeId, Vec<Box<str>>>,
-}
-
 /// One device of a [`Cover`]: the row that the override is on, and the device's table and id.
 type Member<'a> = (&'a str, &'a str, &'a str);
 
@@ -66,7 +53,7 @@ impl SavedOverride {
     }
 }
 
-fn members(pieces: &Pieces) -> impl Iterator<Item = (NodeId, Member<'_>)> {
+pub(super) fn members(pieces: &Pieces) -> impl Iterator<Item = (NodeId, Member<'_>)> {
     let covers = pieces.iter().flat_map(|piece| piece.covers());
     covers.flat_map(|it| it.ids.iter().map(|id| (it.gateway, (&*it.row, &*it.table, &**id))))
 }
@@ -183,23 +170,6 @@ impl<'a> Finder<'a> {
 pub(super) fn in_pieces(terms: &Arc<Override>, covers: impl Iterator<Item = Cover>) -> Pieces {
     let batches = in_batches(covers, PIECE_BYTES);
     batches.into_iter().map(|covers| Arc::new(Piece { of: terms.clone(), reach: Reach::Devices(covers) })).collect()
-}
-
-impl CensusJob {
-    /// It is empty if the program in force does not lease the output.
-    pub fn run(self) -> Census {
-        let Some((program, grid)) = open(&self.content) else { return Census::default() };
-        let output = leased_output(&program, &terms_of(&self.pieces).output);
-        let Some(table) = output.ok().and_then(Relation::device_table) else { return Census::default() };
-        let (table, gateways) = (&*program.relations[table].name, Gateways::of(&grid));
-        let is_for_all = self.pieces.iter().any(|piece| piece.reach == Reach::Everywhere);
-        let covered = BTreeSet::from_iter(members(&self.pieces).map(|(_, (_, table, id))| (table, id)));
-        let mut devices = BTreeMap::<_, Vec<_>>::new();
-        for id in ids_of(&grid, table).filter(|id| is_for_all || covered.contains(&(table, id))) {
-            devices.entry(NodeId::of(&gateways.name(table, id))).or_default().push(id.into());
-        }
-        Census { table: table.to_owned(), devices }
-    }
 }
 
 #[cfg(test)]

@@ -21,6 +21,10 @@ pub struct Outline {
 }
 
 impl Outline {
+    pub(crate) fn is_a_stop(&self) -> bool {
+        self.terms.is_a_stop()
+    }
+
     pub(crate) fn of_a_piece(piece: &Piece) -> Outline {
         let rows = piece.covers().iter().map(|cover| cover.row.clone()).collect();
         Outline { terms: piece.of.clone(), rows, size: Size::default() }
@@ -34,7 +38,11 @@ impl Keeper {
             rows: saved.pieces.iter().flat_map(|piece| piece.covers()).map(|cover| cover.row.clone()).collect(),
             size: self.sizes.of(subject, &saved.pieces),
         });
-        all.filter(|outline| !outline.rows.is_empty() || outline.terms.allowed.at_least.is_some()).collect()
+        all.filter(|it| !it.rows.is_empty() || it.terms.allowed.at_least.is_some() || it.is_a_stop()).collect()
+    }
+
+    pub(crate) fn has_logged_a_stop(&self) -> bool {
+        self.ahead().overrides.in_force.values().any(|saved| saved.terms.is_a_stop())
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod adopting;
 mod assurance;
+mod census;
 mod covering;
 mod growing;
 mod lifting;
@@ -23,7 +24,8 @@ mod unsaved;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 pub use assurance::LeadersWord;
-pub use covering::{Census, CensusJob, CoverJob, Covered};
+pub use census::{Census, CensusJob};
+pub use covering::{CoverJob, Covered};
 pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
 pub use naming::Names;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use poletop_plan::directive::{Directive, Subject};
-use poletop_plan::overrides::{Cover, Override, STOP};
+use poletop_plan::overrides::{Cover, LOST_STOP, Override, STOP};
 use poletop_plan::{DeviceName, NodeId};
 
 use super::covering::in_pieces;
@@ -16,7 +16,6 @@ use crate::ledger::Overrides;
 use crate::{Keeper, printable};
 
 /// It covers only some devices, so it must not be shown as the stop.
-const PART_OF_A_STOP: &str = "lost-stop";
 /// More than those of any request take.
 const MOST_BYTES_OF_TERMS: usize = 2_000;
 
@@ -26,7 +25,7 @@ impl Overrides {
         if let Some(saved) = self.in_force.get(&subject) {
             return (*saved.terms == *terms).then(|| (subject, saved.terms.clone()));
         }
-        let name = if terms.name == STOP { PART_OF_A_STOP } else { &terms.name }.to_owned();
+        let name = if terms.name == STOP { LOST_STOP } else { &terms.name }.to_owned();
         let reclaimed = subject.with_terms(terms);
         let is_lifted = self.lifted.contains(&subject) || self.lifted.contains(&reclaimed);
         (!is_lifted).then(|| (reclaimed, Arc::new(Override { name, ..terms.clone() })))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_language::Number;
 use poletop_plan::directive::Subject;
-use poletop_plan::overrides::{Allowed, LIMIT, Override, STOP};
+use poletop_plan::overrides::{Allowed, LIMIT, LOST_STOP, Override, STOP};
 
 use crate::{Change, Request};
 
@@ -59,8 +59,8 @@ impl Request {
 }
 
 fn check_name(name: &str) -> Result<(), String> {
-    if name == STOP {
-        Err("the name `stop` is for `poletop stop`: choose another".into())
+    if [STOP, LOST_STOP].contains(&name) {
+        Err(format!("the name `{name}` is for `poletop stop`: choose another"))
     } else if name.is_empty() || name.len() > LONGEST_NAME || name.trim() != name || name.contains(char::is_control) {
         Err(format!("an override's name is one line of 1 to {LONGEST_NAME} bytes, with no space at either end"))
     } else {

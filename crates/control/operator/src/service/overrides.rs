@@ -20,7 +20,7 @@ use utoipa::IntoParams;
 use super::auth::{Caller, Refusal, refusal};
 use super::routes::{Api, unavailable};
 use super::worker::Input;
-use crate::api::{Answer, Confirmations, Overrides};
+use crate::api::{Answer, Confirmations, LeftRunning, Overrides};
 
 const GLANCE: Duration = Duration::from_millis(25);
 /// Each may list every device of the grid.
@@ -81,7 +81,7 @@ pub async fn confirmations(
     let until = wait_ms.map_or(count.ends, |ms| count.ends.min(Instant::now() + Duration::from_millis(ms.into())));
     loop {
         let is_time = Instant::now() >= until;
-        if is_time || locked(&count.answers).len() >= census.devices.len() {
+        if is_time || locked(&count.answers).len() >= census.ports.len() {
             let counted = count.clone();
             let summary = elsewhere(move || counted.summary(most.unwrap_or(usize::MAX))).await?;
             if summary.is_final {
@@ -141,21 +141,52 @@ impl Headcounts {
 
 impl Count {
     fn summary(&self, most: usize) -> Confirmations {
-        let Census { table, devices } = self.census.get().expect("it has begun");
+        let Census { outputs, ports } = self.census.get().expect("it has begun");
         // The controller's thread must not wait for the lock.
         let answers = locked(&self.answers).clone();
-        let unconfirmed = devices.iter().flat_map(|(gateway, ids)| {
+        let (mut devices, mut running) = (BTreeMap::new(), vec![0; outputs.len()]);
+        for (gateway, ports) in ports {
             // A gateway that counts other devices than the grid gives it has yet to get its assignment.
-            let answer = answers.get(gateway).filter(|it| it.devices as usize + it.others.len() == ids.len());
-            ids.iter().filter_map(move |id| match answer {
-                Some(it) => it.others.iter().find(|(other, _)| **other == **id).map(|&(_, standing)| (id, standing)),
-                None => Some((id, Standing::Unknown)),
-            })
+            let answer = answers.get(gateway).filter(|it| it.devices as usize + it.others.len() == ports.len());
+            let others = answer.map(|it| BTreeMap::from_iter(it.others.iter().map(|(port, it)| (port.split_once('/'), *it))));
+            for (place, id) in ports {
+                let (output, port) = (&outputs[*place], Some((&*outputs[*place].name, &**id)));
+                let standing = others.as_ref().map_or(Standing::Unknown, |it| *it.get(&port).unwrap_or(&Standing::Seen));
+                running[*place] += usize::from(standing == Standing::Running);
+                let worst = devices.entry((&output.table, id)).or_insert(standing);
+                *worst = std::cmp::max_by_key(*worst, standing, |&it| gravity(it));
+            }
+        }
+        let unconfirmed = devices.iter().filter(|(_, standing)| **standing != Standing::Seen);
+        let is_final = devices.values().all(|standing| standing.is_settled()) || Instant::now() >= self.ends;
+        let standings = unconfirmed.clone().take(most).map(|((table, id), &it)| (format!("{table}/{id}"), it));
+        let standings = BTreeMap::from_iter(standings);
+        let left_running = outputs.iter().zip(running).filter_map(|(output, running)| {
+            let (devices, because) = match output.exempt_by {
+                Some(words) => (output.devices, format!("it is declared `{words}`")),
+                None => (running, "it has no `stop` value, and its fail-safe is not 0".to_owned()),
+            };
+            (devices > 0).then(|| LeftRunning { output: output.name.clone(), devices, because })
         });
-        let (all, lacking) = (devices.values().map(Vec::len).sum(), unconfirmed.clone().count());
-        let is_final = unconfirmed.clone().all(|(_, standing)| standing.is_settled()) || Instant::now() >= self.ends;
-        let standings = BTreeMap::from_iter(unconfirmed.take(most).map(|(id, it)| (format!("{table}/{id}"), it)));
-        let unconfirmed = standings.keys().cloned().collect();
-        Confirmations { devices: all, confirmed: all - lacking, unconfirmed, standings, is_final }
+        Confirmations {
+            devices: devices.len(),
+            confirmed: devices.len() - unconfirmed.count(),
+            unconfirmed: standings.keys().cloned().collect(),
+            standings,
+            left_running: left_running.collect(),
+            is_final,
+        }
+    }
+}
+
+/// A device with several outputs has the standing of the gravest.
+fn gravity(standing: Standing) -> u8 {
+    match standing {
+        Standing::Seen => 0,
+        Standing::Acknowledged => 1,
+        Standing::Sent => 2,
+        Standing::Running => 3,
+        Standing::Unknown => 4,
+        Standing::Contradicted => 5,
     }
 }

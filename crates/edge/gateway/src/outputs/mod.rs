@@ -93,7 +93,7 @@ pub struct Port {
     claim: Option<Claim>,
     /// Matters only while the output is declared `hold`.
     pub held: Held,
-    /// Those that bound it.
+    /// Those that bound it, each with what it says of this output.
     pub overrides: Vec<Arc<Override>>,
     bounding: Bounding,
     scheduled: Scheduled,

@@ -73,6 +73,9 @@ impl Port {
         {
             self.move_on(revision, Some(failsafe), out.now);
         }
+        if self.scheduled.has_changed && self.bounding.is_overridden() {
+            self.follow_overrides(out);
+        }
         if !self.awaits_its_rows(out)
             && std::mem::take(&mut self.scheduled.has_changed)
             && let Some(claim) = &mut self.claim

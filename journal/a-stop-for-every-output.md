@@ -1,0 +1,42 @@
+# A stop stops every leased output
+
+**The problem.** A tester (a model) who wrote none of the code gave the stop to a program that also discharged a battery. The command said that every device had
+confirmed it, and exited with 0, while the battery went on at 5 kW. A stop was an override of the one output named `limit`.
+
+**The rule.** `limit` goes to 0. Any other leased output goes to its `stop VALUE`, is left running by `stop none`, and otherwise goes to its fail-safe, which counts as stopped only if it is 0.
+
+## Where the values are written down
+
+| option | why not, or what it costs |
+| --- | --- |
+| The stop lists its outputs and values | It must be the same at every keeper, with no leader and no compile, and fail-safes differ by device. A later deploy's output would need a new piece to arrive before its plan. |
+| One override for each output | The same, and lifting them is no longer one act. |
+| **Each output's plan has its value, and the stop says nothing new** | Chosen. It costs a byte or so for each output. A new output is covered by the very assignment that brings it, and a stored stop needs no migration. |
+
+The plan can then loosen a stop, so something must prevent that.
+
+| option | why not, or what it costs |
+| --- | --- |
+| The gateway remembers the value at which it stopped | An empty disk forgets it, and a gateway that was cut off never knew it. |
+| **The keepers refuse the deploy** | Chosen. They compare the two plans, which costs one more compile, and only while a stop is in force and the program has such an output. A stop may be saved while a deploy compiles, and that deploy is then judged again. |
+
+**Limits.** A fact that changes a fail-safe moves an output that has no `stop` value, and the next count says so. A stop that no leader has saved yet holds up no deploy.
+The judge takes such an output's fail-safe as the plan declares it, so it would wrongly fail a run in which a schedule or a state bounds that during a stop.
+
+## Counting
+
+A gateway now answers for each output of each device, and the keeper gives a device the gravest standing of its outputs. `stop none` and `hold` are named, and do not change the exit status,
+since the program's author chose them. A fail-safe that is not 0 does, since nobody chose that.
+
+## A fail-safe that ignores a tag
+
+With no `take`, `limit(I, 0) if tag(I)` stops applying when the hosts are lost. `check` only warned, and `--yes` waved the deploy's question through. It is now refused.
+The refusal is kept apart from the checks, as a program's `hazards`, because keepers check the stored program again for every fact. A rollback or a restore still only asks.
+
+## Tests
+
+`stops.rs` in the simulator, `stopping.rs` at the keepers, and the story `stop_leaves_a_battery_discharging`.
+
+| changed | why |
+| --- | --- |
+| The outside check's outputs `probe`, `wide`, `export` and `spare` are declared `stop none` | They are instruments, and its judge expects them to run on through a stop, as they did. |
