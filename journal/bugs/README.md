@@ -373,6 +373,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A named device's envelope did not bound its fail-safe](a-named-devices-envelope-did-not-bound-its-failsafe.md)
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
 - [A gateway that has returned can look dead](a-returned-gateway-looks-dead.md)
+- [`put` said only "Saved" of a tag that an area could not get](a-put-said-only-saved.md)
 - [A narrowed rule drops a row's effect unasked](a-narrowed-rule-drops-a-rows-effect-unasked.md)
 - [A new field shut out the last release's state](a-new-field-shut-out-the-last-releases-state.md)
 - [A feeder that changes its site is hurried by another's change](a-new-site-is-hurried-by-anothers-change.md) **Partly open.**

@@ -16,6 +16,8 @@ use crate::guard::{Guard, HEADING, Review};
 
 /// Apart from 1, which is a refusal, and 2, which is a mistake on the command line.
 const UNKNOWN: u8 = 3;
+/// It is saved, but some device that it is for has not confirmed it, or an override covers none.
+pub const UNCONFIRMED: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Saving {

@@ -19,6 +19,7 @@ mod outgrown;
 mod periods;
 mod post;
 mod preview;
+mod reach;
 mod readings;
 mod released;
 mod rows;

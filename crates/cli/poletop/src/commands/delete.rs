@@ -2,6 +2,7 @@ use std::process::ExitCode;
 
 use poletop_operator::Change;
 
+use crate::reaching::Reaching;
 use crate::saving::{FactRow, Saving};
 
 #[derive(clap::Args)]
@@ -15,12 +16,14 @@ pub struct Delete {
     #[arg(long, conflicts_with = "revision")]
     all: bool,
     #[command(flatten)]
+    reaching: Reaching,
+    #[command(flatten)]
     saving: Saving,
 }
 
 impl Delete {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (relation, row) = self.row.into_parts()?;
-        self.saving.save(Change::Delete { relation, row, revision: self.revision, all: self.all })
+        self.reaching.save(self.saving, Change::Delete { relation, row, revision: self.revision, all: self.all })
     }
 }

@@ -11,12 +11,10 @@ use serde::Serialize;
 use crate::cluster::{Cluster, local_time, span};
 use crate::columns::some_of;
 use crate::guard::{ask, can_ask};
-use crate::saving::{Saving, exit_code, remark, tell};
+use crate::saving::{Saving, UNCONFIRMED, exit_code, remark, tell};
 
 /// `--json` has the rest.
 const MOST_NAMED: usize = 100;
-/// The exit status for an override that is saved, and that covers no device or some that have not confirmed it.
-const UNCONFIRMED: u8 = 4;
 
 #[derive(clap::Args)]
 #[command(allow_negative_numbers = true, group = clap::ArgGroup::new("bound").required(true).multiple(true))]

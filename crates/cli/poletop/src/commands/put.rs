@@ -7,6 +7,7 @@ use poletop_operator::Change;
 use poletop_operator::api::MAX_BODY_BYTES;
 
 use crate::cluster::span;
+use crate::reaching::Reaching;
 use crate::saving::{FactRow, Saving};
 
 #[derive(clap::Args)]
@@ -20,6 +21,8 @@ pub struct Put {
     #[arg(long = "for", value_name = "TIME", value_parser = span)]
     lifetime: Option<Duration>,
     #[command(flatten)]
+    reaching: Reaching,
+    #[command(flatten)]
     saving: Saving,
 }
 
@@ -28,10 +31,10 @@ impl Put {
         let (relation, row) = self.row.into_parts()?;
         let for_s = self.lifetime.map(|lifetime| u32::try_from(lifetime.as_secs())).transpose()?;
         let Some(path) = self.from else {
-            return self.saving.save(Change::Put { relation, row, for_s, based_on: None });
+            return self.reaching.save(self.saving, Change::Put { relation, row, for_s, based_on: None });
         };
         let Source { name, text } = Source::read(&path, MAX_BODY_BYTES)?;
         let name = path.file_name().map_or(name, |name| name.to_string_lossy().into_owned());
-        self.saving.save(Change::PutFile { relation, name, text, for_s })
+        self.reaching.save(self.saving, Change::PutFile { relation, name, text, for_s })
     }
 }

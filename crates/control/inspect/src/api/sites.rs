@@ -94,6 +94,20 @@ pub struct Site {
     pub overdue: Option<String>,
 }
 
+/// How far a saved change has got. A device counts if its plan has changed in that revision or since.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Reach {
+    pub devices: usize,
+    /// How many of them follow it, by their gateways' word.
+    pub in_force: usize,
+    /// Those whose gateways did not answer, each as `table/id`. They may be following the plan before.
+    pub out_of_reach: Vec<String>,
+    /// Those whose gateways have answered, and do not follow it yet.
+    pub on_its_way: Vec<String>,
+    /// Asking again sooner brings the same answer.
+    pub refresh_ms: u32,
+}
+
 impl Site {
     pub(crate) fn is_untroubled(&self) -> bool {
         let lists = self.silent_neighbours.len()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, Draft, GridModel, KeysInUse, Periods, PeriodsQuery, Preview, Relations,
+    Checked, Comparison, Deploys, Devices, Draft, GridModel, KeysInUse, Periods, PeriodsQuery, Preview, Reach, Relations,
     Rows, Sites, Why,
 };
 use serde::de::DeserializeOwned;
@@ -90,6 +90,10 @@ impl Client {
     /// The others are only counted.
     pub fn troubled_sites(&self) -> Result<Sites, Error> {
         self.look(&Call::get("/v1/sites?troubled=true"))
+    }
+
+    pub fn reach(&self, revision: u64) -> Result<Reach, Error> {
+        self.look(&Call::get(format!("/v1/reach/{revision}")))
     }
 
     /// Lists at most so many differences.

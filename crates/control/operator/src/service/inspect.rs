@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
     Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, KeysInUse, ModelQuery, Periods,
-    PeriodsQuery, Preview, Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Why,
+    PeriodsQuery, Preview, Reach, Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Why,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -29,6 +29,7 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(model))
         .routes(routes!(why))
         .routes(routes!(sites))
+        .routes(routes!(reach))
         .routes(routes!(keys))
         .routes(routes!(shadow))
         .routes(routes!(preview))
@@ -103,6 +104,16 @@ async fn keys(State(api): State<Api>, _: Caller) -> Looked {
 #[utoipa::path(get, path = "/v1/sites", params(SitesQuery), responses((status = 200, body = Sites), (status = 422, body = Answer)))]
 async fn sites(State(api): State<Api>, _: Caller, Query(query): Query<SitesQuery>) -> Looked {
     look(api, Question::Sites { troubled: query.troubled }).await
+}
+
+/// Which devices follow a saved fact or deploy, and which are out of reach.
+#[utoipa::path(get, path = "/v1/reach/{revision}", params(("revision" = u64, Path)), responses(
+    (status = 200, body = Reach),
+    (status = 404, body = Answer),
+    (status = 422, body = Answer),
+))]
+async fn reach(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -> Looked {
+    look(api, Question::Reach { revision }).await
 }
 
 /// How the shadow program's setpoints would differ, on live readings.

@@ -34,6 +34,9 @@ pub enum Question {
     Sites {
         troubled: bool,
     },
+    Reach {
+        revision: u64,
+    },
     Shadow {
         most: Option<usize>,
     },
@@ -61,6 +64,7 @@ impl Question {
             Question::Model(query) => encode(inspector.model(now, query), |_| STATIC_MS),
             Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
             Question::Sites { troubled } => encode(inspector.sites(now, *troubled), |sites| sites.refresh_ms),
+            Question::Reach { revision } => encode(inspector.reach(now, *revision), |reach| reach.refresh_ms),
             Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
             Question::Periods(query, arrived) => encode(inspector.periods(now, query, *arrived), |_| 0),
             Question::Check(draft) => encode(Ok(poletop_inspect::check(now, draft)), |_| 0),

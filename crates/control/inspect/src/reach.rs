@@ -1,0 +1,58 @@
+//! Which devices a saved change has reached.
+
+use std::collections::BTreeMap;
+
+use poletop_keeper::Snapshot;
+use poletop_protocol::report::Report;
+
+use crate::api::Reach;
+use crate::atlas::Output;
+use crate::{Error, Inspector};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Progress {
+    InForce,
+    OnItsWay,
+    OutOfReach,
+}
+
+impl Inspector {
+    /// It asks only the sites whose slices have changed in this revision or since.
+    pub fn reach(&self, snapshot: &Snapshot, revision: u64) -> Result<Reach, Error> {
+        let world = self.atlas(snapshot)?;
+        if revision > world.revision.0 {
+            return Err(Error::NotFound(format!("this keeper has no revision {revision}")));
+        }
+        let sites = (0..world.sites.len()).filter(|&site| world.sites[site].label.revision.0 >= revision);
+        let (picture, program, mut devices) = (self.survey(&world, sites.clone()), &world.program, BTreeMap::new());
+        for (site, gateway) in sites.flat_map(|site| world.sites[site].gateways().iter().map(move |it| (site, it))) {
+            let report = picture.report(site, gateway.id).map(|told| told.report);
+            for output in gateway.outputs.iter().filter(|output| output.revision.0 >= revision) {
+                let relation = program.relation_named(&output.port.0).map(|id| &program.relations[id]);
+                let Some(table) = relation.and_then(|it| it.device_table()) else { continue };
+                let progress = report.map_or(Progress::OutOfReach, |report| progress(report, output, revision));
+                let device = format!("{}/{}", program.relations[table].name, output.port.1);
+                let worst = devices.entry(device).or_insert(progress);
+                *worst = progress.max(*worst);
+            }
+        }
+        let those = |wanted| devices.iter().filter(move |(_, it)| **it == wanted).map(|(device, _)| device.clone());
+        Ok(Reach {
+            devices: devices.len(),
+            in_force: those(Progress::InForce).count(),
+            out_of_reach: those(Progress::OutOfReach).collect(),
+            on_its_way: those(Progress::OnItsWay).collect(),
+            refresh_ms: picture.refresh.as_millis() as u32,
+        })
+    }
+}
+
+/// A gateway that has the change may still be obeying the plan before it.
+fn progress(report: &Report, Output { port: (name, device), .. }: &Output, revision: u64) -> Progress {
+    let outputs = report.outputs.iter().filter(|it| it.name == *name).flat_map(|it| &it.devices);
+    let mut obeyed = outputs.filter(|it| it.device == *device).filter_map(|it| it.obeyed.as_ref());
+    match report.revision.0 < revision || obeyed.any(|it| it.revision.0 < revision) {
+        true => Progress::OnItsWay,
+        false => Progress::InForce,
+    }
+}
