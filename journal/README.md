@@ -102,6 +102,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [The compiler decides what ends a `hold` command](sure-commands.md) | Yes |
 | [A missing reading reaches outputs by way of states](marks-through-states.md) | Yes |
 | [A stop stops every leased output](a-stop-for-every-output.md) | Yes |
+| [Every tool finds a device's feeder in one way](one-way-to-a-feeder.md) | Yes |
 | [Why two programs do not settle](settling.md) | Yes |
 | [Control quality, steps, and what `explain` predicts](control-quality.md) | Yes |
 

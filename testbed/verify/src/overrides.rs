@@ -53,7 +53,8 @@ impl<'a> Overrides<'a> {
         let mut imposed = Vec::new();
         for OverrideRequest { operation, asked } in &record.run.overrides {
             let (Overriding::Override(terms), false) = (asked, operation.answer == Answer::Refused) else { continue };
-            let (lifted, members) = (lifted(record, operation, terms), members_by_deploy(record, operation.sent, terms));
+            let (lifted, members) =
+                (lifted(record, operation, terms), members_by_deploy(record, operation.sent, terms));
             let others = if terms.is_a_stop() { stopped_outputs(record, members.keys().next()) } else { Vec::new() };
             let confirmed = record.plant.obedience.confirmed.get(&operation.request);
             imposed.push(Imposed { operation, terms: terms.clone(), lifted, members, confirmed });
@@ -210,11 +211,14 @@ fn lifted(record: &Record, imposing: &Operation, terms: &Override) -> Span {
     (earliest, if is_saved(imposing) { latest } else { Time::NEVER })
 }
 
-/// Under the last deploy that had been acknowledged when it was sent, and all later ones.
+/// Under the last deploy that had been acknowledged when it was sent, and all later ones. With a topology, any change counts as one.
 ///
 /// A stop also covers a device whose output a deploy has dropped, for as long as it stays at the gateway that left it with a value.
 fn members_by_deploy(record: &Record, sent: Time, terms: &Override) -> BTreeMap<Revision, BTreeMap<String, String>> {
-    let deploys = record.operator.iter().filter(|it| it.verb == "deploy");
+    let programs = record.revisions.values().map(|saved| &saved.program).dedup_by(|a, b| a.text == b.text);
+    let mut programs = programs.filter_map(|it| poletop_language::check(&it.name, &it.text).ok());
+    let can_switch = programs.any(|program| program.topology.is_some());
+    let deploys = record.operator.iter().filter(|it| it.verb == "deploy" || can_switch);
     let earlier = deploys.clone().filter(|it| it.answered < sent && it.answer != Answer::Unknown);
     let first = earlier.filter_map(|it| saved_as(record, it)).max();
     let revisions = deploys.filter_map(|it| saved_as(record, it)).filter(|&it| terms.is_a_stop() || Some(it) >= first);
@@ -250,10 +254,12 @@ fn members(Saved { program, grid }: &Saved, terms: &Override) -> Option<Members>
         return Some(Members::default());
     };
     let table = &*program.relations[table].name;
+    let topology;
     let ids = if terms.is_a_stop() {
         cells(grid, table, ["id"]).concat()
     } else {
-        let mut belonging = Belonging::of(&program, grid);
+        topology = poletop_reference::topology(&program, grid).ok()?;
+        let mut belonging = Belonging::of(&program, grid, &topology);
         let rows = terms.on.iter().filter_map(|row| belonging.rows_of(row)).flatten();
         rows.filter(|row| row.0 == table).map(|(_, id)| id).collect()
     };

@@ -32,8 +32,11 @@ pub fn stopped_outputs(record: &Record, first: Option<&Revision>) -> Vec<(Overri
 
 /// Each output and value, with a device and its gateway.
 fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<((String, Number), String, String)> {
-    let is_held = |it: &Relation| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never;
-    if !poletop_language::check(&saved.program.name, &saved.program.text).is_ok_and(|it| it.relations.iter().any(is_held)) {
+    let is_held =
+        |it: &Relation| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never;
+    if !poletop_language::check(&saved.program.name, &saved.program.text)
+        .is_ok_and(|it| it.relations.iter().any(is_held))
+    {
         return Vec::new();
     }
     let list = |Prepared { reference, .. }: &Prepared| {
@@ -41,8 +44,14 @@ fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<((Strin
         for (id, output) in program.relations.iter().enumerate().filter(|(_, it)| is_held(it)) {
             let table = &program.relations[output.device_table().expect("an output has devices")].name;
             for device in reference.devices(id) {
-                let value = if let Stop::At(value) = output.stop { Some(value) } else { reference.failsafe(&output.name, device) };
-                held.extend(value.map(|it| ((output.name.clone(), it), device.to_owned(), gateways.name(table, device))));
+                let value = if let Stop::At(value) = output.stop {
+                    Some(value)
+                } else {
+                    reference.failsafe(&output.name, device)
+                };
+                held.extend(
+                    value.map(|it| ((output.name.clone(), it), device.to_owned(), gateways.name(table, device))),
+                );
             }
         }
         held

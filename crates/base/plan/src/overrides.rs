@@ -15,11 +15,13 @@ pub const LIMIT: &str = crate::vocabulary::LIMIT;
 pub const LOST_STOP: &str = "lost-stop";
 
 /// What a stop does with an output other than `limit`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stop {
-    /// It counts as stopped only if that is 0.
+    /// Its declaration does not say. It counts as stopped only if that is 0.
+    #[default]
     Failsafe,
     At(Number),
+    /// `stop none` leaves it running.
     Never,
 }
 
@@ -148,6 +150,7 @@ impl Piece {
 
     pub fn bounds(&self, device: &DeviceName, output: &str) -> bool {
         let has_it = |cover: &Cover| cover.table == device.table && cover.ids.contains(&device.id);
-        (self.of.output == output || self.of.is_a_stop()) && (self.reach == Reach::Everywhere || self.covers().iter().any(has_it))
+        (self.of.output == output || self.of.is_a_stop())
+            && (self.reach == Reach::Everywhere || self.covers().iter().any(has_it))
     }
 }

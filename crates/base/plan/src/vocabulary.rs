@@ -2,6 +2,7 @@
 //!
 //! The compiler and the runtime give none of them a meaning. A program maps its own names to these with `as`.
 
+pub const FEEDER: &str = "feeder";
 pub const BUS: &str = "bus";
 pub const INVERTER: &str = "inverter";
 

@@ -55,7 +55,9 @@ impl Reaching {
         loop {
             let reach = client.reach(revision);
             if reach.as_ref().is_ok_and(|it| it.in_force == it.devices) || Some(began.elapsed()) >= self.wait {
-                return reach.inspect_err(|why| remark(&format!("warning: which devices have it is not known: {why}"))).ok();
+                return reach
+                    .inspect_err(|why| remark(&format!("warning: which devices have it is not known: {why}")))
+                    .ok();
             }
             std::thread::sleep(GLANCE);
         }
@@ -64,16 +66,21 @@ impl Reaching {
     /// With no wait, it is no news that the change is still on its way to some.
     fn lines(&self, Reach { devices, in_force, out_of_reach, on_its_way, .. }: &Reach) -> Vec<String> {
         let named = |heading: &str, all: &[String]| {
-            let heading = all.first().map(|_| format!("{} of {} {heading}:", all.len(), counted(*devices, "device")));
-            let rest = all.len().checked_sub(MOST_NAMED + 1).map(|it| format!("  and {} more, which --json lists", it + 1));
-            Vec::from_iter(heading.into_iter().chain(all.iter().take(MOST_NAMED).map(|it| format!("  {it}"))).chain(rest))
+            let heading = all.first().map(|_| format!("{heading}, {} of {}:", all.len(), counted(*devices, "device")));
+            let rest =
+                all.len().checked_sub(MOST_NAMED + 1).map(|it| format!("  and {} more, which --json lists", it + 1));
+            Vec::from_iter(
+                heading.into_iter().chain(all.iter().take(MOST_NAMED).map(|it| format!("  {it}"))).chain(rest),
+            )
         };
-        let mut lines = named("are OUT OF REACH, and may go on without it", out_of_reach);
+        let mut lines = named("OUT OF REACH, and perhaps going on without it", out_of_reach);
         match self.wait {
             None => {}
             Some(_) if *devices == 0 => lines.push("It changes no device's plan, so none was asked".to_owned()),
-            Some(_) if in_force == devices => lines.push(format!("{in_force} of {} follow it", counted(*devices, "device"))),
-            Some(_) => lines.extend(named("do NOT follow it yet", on_its_way)),
+            Some(_) if in_force == devices => {
+                lines.push(format!("In force at {in_force} of {}", counted(*devices, "device")))
+            }
+            Some(_) => lines.extend(named("NOT following it yet", on_its_way)),
         }
         lines
     }

@@ -2,12 +2,14 @@
 //!
 //! A row belongs to each row that one of its cells names: an inverter to its bus, and so to that bus's feeder. A column names
 //! rows of the table that the program gives as its type, and those of the table that it is called after, however it is spelt.
+//! But where the program's topology gives a row its [feeders](crate::feeders), it belongs to those and to no other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
-use crate::{Grid, Kind, Program, Sheet, Type};
+use crate::feeders::{Feeders, Topology};
+use crate::{FEEDER, Grid, Kind, Program, Sheet, Type};
 
 /// A table and an id. The table need not have a file, as `substation` has none.
 pub type Row<'a> = (&'a str, &'a str);
@@ -22,6 +24,8 @@ struct Link<'a> {
 
 pub struct Belonging<'a> {
     grid: &'a Grid,
+    topology: &'a Topology,
+    feeders: Feeders<'a>,
     /// By the letters of the owners' table.
     links: BTreeMap<String, Vec<Link<'a>>>,
     /// The same, by the owner's id. A table's are worked out when they are first needed.
@@ -29,7 +33,7 @@ pub struct Belonging<'a> {
 }
 
 impl<'a> Belonging<'a> {
-    pub fn of(program: &'a Program, grid: &'a Grid) -> Belonging<'a> {
+    pub fn of(program: &'a Program, grid: &'a Grid, topology: &'a Topology) -> Belonging<'a> {
         let mut links = BTreeMap::<_, Vec<_>>::new();
         for (name, sheet) in &grid.sheets {
             let declared = program.relation_named(name).map(|it| &program.relations[it]);
@@ -49,7 +53,8 @@ impl<'a> Belonging<'a> {
                 }
             }
         }
-        Belonging { grid, links, members: BTreeMap::new() }
+        links.entry(FEEDER.to_owned()).or_default();
+        Belonging { grid, topology, feeders: Feeders::new(program, grid, topology), links, members: BTreeMap::new() }
     }
 
     /// The row that is written as `table/id`, and all that belong to it. `None` if the grid has no such row.
@@ -67,11 +72,20 @@ impl<'a> Belonging<'a> {
     }
 
     fn members_of(&mut self, table: &'a str) -> &FxHashMap<&'a str, Vec<Row<'a>>> {
+        let is_of_feeders = table == FEEDER && !self.topology.feeders.is_empty();
         self.members.entry(table).or_insert_with(|| {
             let mut members = FxHashMap::from_iter(ids_of(self.grid, table).map(|id| (id, Vec::new())));
             for &Link { sheet, table, member, owner } in self.links.get(&letters_of(table)).into_iter().flatten() {
                 for row in (0..sheet.row_count()).filter(|&row| !sheet.cell(row, owner).is_empty()) {
-                    members.entry(sheet.cell(row, owner)).or_default().push((table, sheet.cell(row, member)));
+                    let id = sheet.cell(row, member);
+                    if !(is_of_feeders && self.feeders.is_switched(table, id)) {
+                        members.entry(sheet.cell(row, owner)).or_default().push((table, id));
+                    }
+                }
+            }
+            for (id, feeders) in self.topology.feeders.iter().filter(|_| is_of_feeders) {
+                for feeder in feeders {
+                    members.entry(feeder).or_default().push((&self.topology.table, id));
                 }
             }
             members

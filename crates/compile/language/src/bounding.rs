@@ -133,8 +133,8 @@ impl Program {
 
     /// A state that has lost its sensors must never be what keeps power on.
     fn is_bounded_by_states(&self, output: RelationId) -> bool {
-        let Relation { name, kind, .. } = &self.relations[output];
-        name != LIMIT || *kind != Kind::Output { take: Some(Take::Max) }
+        let output = &self.relations[output];
+        output.known_name() != LIMIT || output.kind != Kind::Output { take: Some(Take::Max) }
     }
 }
 

@@ -10,6 +10,7 @@ mod bounding;
 mod checks;
 mod dependence;
 mod diagnostic;
+pub mod feeders;
 mod files;
 mod grid;
 pub mod leave;
@@ -27,15 +28,11 @@ pub use grid::{
     Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice, conventions,
 };
 pub use poletop_number::{Bounds, Fault, Number};
+pub use poletop_plan::overrides::Stop;
+pub use poletop_plan::vocabulary::{FEEDER, LIMIT};
 pub use program::*;
 pub use repeats::Frailty;
 pub use source::{Source, Span};
-
-/// The output that bounds a device's power.
-pub const LIMIT: &str = "limit";
-
-/// The table whose rows operators know devices by.
-pub const FEEDER: &str = "feeder";
 
 /// The longest program, in bytes.
 pub const MAX_PROGRAM_BYTES: usize = 1 << 20;

@@ -1,11 +1,12 @@
 //! A checked program: names resolved, types agreed, rules ordered, and columns told apart as structural or measured.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use poletop_number::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, Diagnostics, Number, Source, Span};
+use crate::{Bounds, Diagnostics, Number, Source, Span, Stop};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
@@ -120,6 +121,18 @@ impl Program {
         self.rules[rule].negated.iter().find(|atom| self.relations[atom.relation].is_timer())
     }
 
+    /// These relations, and all that their rules read, however indirectly.
+    pub fn relations_behind(&self, relations: impl IntoIterator<Item = RelationId>) -> BTreeSet<RelationId> {
+        let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(relations));
+        while let Some(relation) = pending.pop() {
+            if reached.insert(relation) {
+                let rules = self.rules.iter().filter(|rule| rule.head == relation);
+                pending.extend(rules.flat_map(Rule::reads).map(|atom| atom.relation));
+            }
+        }
+        reached
+    }
+
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
         self.relations.iter().position(|relation| relation.name == name)
     }
@@ -158,17 +171,6 @@ pub struct Relation {
     pub running: Option<Compare>,
     /// The declaration, or the head of the first rule.
     pub span: Span,
-}
-
-/// What the stop does with an output.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Stop {
-    /// Its declaration does not say.
-    #[default]
-    Failsafe,
-    At(Number),
-    /// `stop none` leaves it running.
-    Never,
 }
 
 /// What sets a relation apart from others of its [`Kind`].

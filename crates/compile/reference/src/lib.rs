@@ -20,6 +20,7 @@ mod restraints;
 mod run;
 mod skeleton;
 mod table;
+mod topology;
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -38,6 +39,7 @@ pub use restraints::{Restraint, restraints};
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;
 use table::{Cell, Tables};
+pub use topology::topology;
 
 /// A program on a grid, ready for any number of runs, on any number of threads.
 pub struct Reference<'p> {

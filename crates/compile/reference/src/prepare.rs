@@ -22,7 +22,7 @@ pub type Recalled = BTreeMap<RelationId, Arc<[Vec<Value>]>>;
 
 /// Why a program cannot be prepared.
 pub(crate) struct Refusal {
-    diagnostic: Diagnostic,
+    pub diagnostic: Diagnostic,
     /// The rule that is too large, if that is why.
     outgrown: Option<RuleId>,
 }

@@ -42,7 +42,8 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
             cut_down.rules.push(rule);
         }
     }
-    let behind = relations_behind(&cut_down, &rules);
+    let read = rules.iter().flat_map(|&(id, _)| cut_down.rules[id].reads()).map(|atom| atom.relation);
+    let behind = cut_down.relations_behind(read);
     let facts = Vec::from_iter(behind.iter().copied().filter(|&it| program.relations[it].kind == Kind::Fact));
     let mut with = |is_kept: &dyn Fn(RelationId) -> bool| {
         let hidden = facts.iter().filter(|&&fact| !is_kept(fact));
@@ -85,16 +86,6 @@ fn without_readings(program: &Program, rule: &Rule) -> Option<(Rule, Ceiling)> {
     rule.terms.truncate(1);
     rule.terms.extend(ceiling.columns.iter().cloned().map(HeadTerm::Expr));
     is_known(rule.terms[0].expr(), &bound).then_some((rule, ceiling))
-}
-
-fn relations_behind(program: &Program, rules: &[(RuleId, Ceiling)]) -> BTreeSet<RelationId> {
-    let (mut reached, mut pending) = (BTreeSet::new(), Vec::from_iter(rules.iter().map(|&(id, _)| &program.rules[id])));
-    while let Some(rule) = pending.pop() {
-        for atom in rule.reads().filter(|atom| reached.insert(atom.relation)) {
-            pending.extend(program.rules.iter().filter(|rule| rule.head == atom.relation));
-        }
-    }
-    reached
 }
 
 /// There are none if the views beneath the rules cannot be run.

@@ -41,7 +41,7 @@ pub struct Deployed {
     /// By gateway, the revision of the assignment that this revision gives it, as far as the keepers have said.
     assignments: RwLock<FxHashMap<String, u64>>,
     ceilings: FxHashMap<String, f64>,
-    /// All the revisions of one deploy share these three.
+    /// All the revisions of one deploy share these three, but for a switching.
     pub layout: Arc<Layout>,
     pub changes: Arc<Changes>,
     pub moves: Arc<Moves>,
@@ -90,8 +90,8 @@ impl Deployed {
             references: self.references.then(&self.program, &grid, references::ROWS)?,
             assignments: RwLock::default(),
             ceilings: ceilings(&grid),
+            layout: self.layout.switched(&self.program, &grid)?.map_or_else(|| self.layout.clone(), Arc::new),
             grid,
-            layout: self.layout.clone(),
             changes: self.changes.clone(),
             moves: self.moves.clone(),
         })
@@ -212,7 +212,18 @@ impl Deployments {
         };
         let (now, records) = (now_ms(), client.history(Some(RECORDS_READ))?.records);
         let deployed = Arc::new(match known {
-            Some(known) => known.with_facts(model.revision, grid(model)?)?,
+            Some(known) => {
+                let deployed = known.with_facts(model.revision, grid(model)?)?;
+                // Any of the changes since the last look may have been the switching.
+                let each = Vec::from_iter(
+                    (known.revision + 1..=deployed.revision).take(RECORDS_READ).map(|it| date(it, &records)),
+                );
+                if Arc::ptr_eq(&known.layout, &deployed.layout) {
+                    deployed
+                } else {
+                    deployed.after(store, &each, Time(now))
+                }
+            }
             None => {
                 let all = client.deploys()?;
                 // The keepers list only the last of several patches in a row.

@@ -1,13 +1,13 @@
-//! The gateways that a program has work for on a grid model, and where each device is. No fact changes either.
+//! The gateways that a program has work for on a grid model, and where each device is. Only a switching changes either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use poletop_inspect::sites_of_rows;
+use poletop_language::feeders::Feeders;
 use poletop_language::{CONTROLLER, Diagnostics, Gateways, Grid, Kind, Model, Program, Sheet};
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 use crate::places::{self, Place, Places};
 
@@ -29,7 +29,8 @@ impl Layout {
             let tables = BTreeSet::from_iter(program.relations.iter().filter_map(|it| it.device_table()));
             Ok((sites_of_rows(program, &model, grid, tables)?, model))
         };
-        let (seated, places) = rayon::join(seat, || places(grid, &Gateways::of(grid)));
+        let (seated, places) = rayon::join(seat, || places(program, grid));
+        let places = places?;
         let (sites, model) = seated.map_err(|errors| anyhow!("{errors}"))?;
         let mut gateways = Vec::new();
         for (&table, sites) in &sites {
@@ -51,6 +52,12 @@ impl Layout {
             inverter_tables: program.inverter_tables().into_iter().map(str::to_owned).collect(),
         })
     }
+
+    /// Under other facts. `None` if they move no device to another feeder.
+    pub fn switched(&self, program: &Program, grid: &Grid) -> Result<Option<Layout>> {
+        let places = program.topology.map(|_| places(program, grid)).transpose()?.filter(|it| *it != self.places);
+        Ok(places.map(|places| Layout { places, ..self.clone() }))
+    }
 }
 
 pub fn cell<'s>(sheet: &'s Sheet, row: usize, column: &str) -> Option<&'s str> {
@@ -61,23 +68,18 @@ pub fn number(sheet: &Sheet, row: usize, column: &str) -> Option<f64> {
     cell(sheet, row, column)?.trim_ascii().parse().ok()
 }
 
-fn places(grid: &Grid, gateways: &Gateways) -> Places {
-    let mut feeders: FxHashMap<&str, Arc<str>> = FxHashMap::default();
-    if let Some(buses) = grid.sheets.get("bus") {
-        feeders.extend(
-            (0..buses.row_count())
-                .filter_map(|row| Some((cell(buses, row, "id")?, cell(buses, row, "feeder")?.into()))),
-        );
-    }
+fn places(program: &Program, grid: &Grid) -> Result<Places> {
+    let topology = poletop_reference::topology(program, grid).map_err(|errors| anyhow!("{errors}"))?;
+    let (feeders, gateways) = (Feeders::new(program, grid, &topology), Gateways::of(grid));
     let of_table = |(table, sheet): (&String, &Arc<Sheet>)| {
         let place = |row| {
             let own = |name: &str| cell(sheet, row, if table == name { "id" } else { name });
-            let feeder = own("feeder").map(Arc::from).or_else(|| feeders.get(own("bus")?).cloned());
+            let feeder = feeders.of(table, row).map(Arc::from);
             let rated_kw = number(sheet, row, "rated_kw");
             let (id, bus) = (cell(sheet, row, "id")?, own("bus").map(str::to_owned));
             Some((id.to_owned(), Place { gateway: gateways.name(table, id).into(), bus, feeder, rated_kw }))
         };
         (table.clone(), (0..sheet.row_count()).into_par_iter().filter_map(place).collect())
     };
-    grid.sheets.iter().map(of_table).collect()
+    Ok(grid.sheets.iter().map(of_table).collect())
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use poletop_controller::inspect::{Checkup, Reply, SiteSurvey, Survey};
 use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
+use poletop_language::feeders::Topology;
 use poletop_language::{Diagnostics, Grid, Program};
 use poletop_plan::{Contact, Input, Label, NodeId, OutputKind, Part, PlanName, Revision, SealedSlice, SiteId, Slice};
 use rayon::prelude::*;
@@ -40,6 +41,7 @@ pub struct Atlas {
     pub deployed: Grid,
     /// With them. Few looks need that, so it is made from the snapshot only then.
     in_force: OnceLock<Result<Grid, Diagnostics>>,
+    topology: OnceLock<Result<Topology, Diagnostics>>,
     snapshot: Option<Snapshot>,
     unwritable: OnceLock<FxHashSet<Port>>,
     /// The outputs that an earlier program set, and that nothing writes now.
@@ -193,6 +195,7 @@ impl Atlas {
             expected: OnceLock::new(),
             deployed,
             in_force: OnceLock::new(),
+            topology: OnceLock::new(),
             snapshot: None,
             unwritable: OnceLock::new(),
             dropped: Vec::new(),
@@ -246,6 +249,15 @@ impl Atlas {
     pub fn whole_grid(&self) -> Result<&Grid, Diagnostics> {
         let Some(snapshot) = &self.snapshot else { return Ok(&self.deployed) };
         self.in_force.get_or_init(|| snapshot.grid_for(&self.program)).as_ref().map_err(Diagnostics::clone)
+    }
+
+    /// With the facts in force.
+    pub fn topology(&self) -> Result<&Topology, Diagnostics> {
+        let run = || match self.program.topology {
+            Some(_) => poletop_reference::topology(&self.program, self.whole_grid()?),
+            None => Ok(Topology::default()),
+        };
+        self.topology.get_or_init(run).as_ref().map_err(Diagnostics::clone)
     }
 
     /// The sites that each controller may host.

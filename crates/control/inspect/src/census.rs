@@ -1,5 +1,5 @@
 //! Every device of the grid model with its feeder, and the forms by which hosts sum them up. No fact changes either, unless
-//! it gives a gateway work or takes that away.
+//! it is a switching, or gives a gateway work or takes that away.
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use indexmap::IndexMap;
 use itertools::Itertools;
 use poletop_controller::inspect::{Checkup, Entry, Form, Heading, Measure, Required};
+use poletop_language::feeders::{Feeders, Topology};
 use poletop_language::{Gateways, Grid, Home, Number, Program, Relation, RelationId, Sheet, Type};
 use poletop_plan::{NodeId, SiteId, vocabulary};
 use poletop_protocol::message::encode;
@@ -37,6 +38,7 @@ pub type Place = (usize, u32);
 pub struct Census {
     source: Arc<poletop_language::Source>,
     grid: Grid,
+    topology: Topology,
     hosting: u64,
     /// With no live figures. Their places are the groups.
     pub feeders: Vec<Feeder>,
@@ -69,13 +71,14 @@ pub struct HostForm {
 }
 
 impl Census {
-    pub fn take(atlas: &Atlas) -> Census {
+    pub fn take(atlas: &Atlas, topology: &Topology) -> Census {
         let (program, grid) = (&atlas.program, &atlas.deployed);
         let (own, inverters) =
             (program.relations.iter().filter_map(|it| program.table_of(it)), atlas.inverter_tables());
         let first = [vocabulary::BUS, inverters.first().copied().unwrap_or_default()];
         let names = Vec::from_iter(first.into_iter().chain(inverters.iter().copied()).chain(own).unique());
         let (rows, gateways) = (RowFinder::new(program, grid), Gateways::of(grid));
+        let switched = Feeders::new(program, grid, topology);
         let mut feeders = IndexMap::<&str, Feeder, FxBuildHasher>::default();
         for (sheet, row) in rows_of(grid, "feeder") {
             let controller = Some(cell(sheet, row, "controller").unwrap_or_default().to_owned());
@@ -87,7 +90,9 @@ impl Census {
         for &name in &names {
             let found: Vec<_> = Vec::from_iter(rows_of(grid, name))
                 .into_par_iter()
-                .filter_map(|(_, row)| rows.member(atlas, &gateways, name, row))
+                .filter_map(|(_, row)| {
+                    Some((rows.member(atlas, &gateways, name, row)?, switched.of(name, row).unwrap_or_default()))
+                })
                 .collect();
             let enrol = |(member, id): (Member, _)| {
                 let entry = feeders.entry(id);
@@ -103,13 +108,24 @@ impl Census {
         }
         let (source, grid, feeders) = (program.source.clone(), grid.clone(), feeders.into_values().collect());
         let (forms, others, watched) = (FxHashMap::default(), Vec::new(), watched_inputs(atlas));
-        let mut census = Census { source, grid, hosting: hosting(atlas), feeders, tables, watched, forms, others };
+        let mut census = Census {
+            source,
+            grid,
+            topology: topology.clone(),
+            hosting: hosting(atlas),
+            feeders,
+            tables,
+            watched,
+            forms,
+            others,
+        };
         census.make_forms(atlas, &Arc::new(heading(program, &names)));
         census
     }
 
-    pub fn holds_for(&self, atlas: &Atlas) -> bool {
+    pub fn holds_for(&self, atlas: &Atlas, topology: &Topology) -> bool {
         self.source == atlas.program.source
+            && self.topology == *topology
             && self.hosting == hosting(atlas)
             && self.grid.difference(&atlas.deployed).iter().all(Vec::is_empty)
     }
@@ -262,21 +278,18 @@ impl<'g> RowFinder<'g> {
         cell(self.grid.sheets.get(table)?, row, if table == column { "id" } else { column })
     }
 
-    /// With the id of its feeder, which is empty if it has none.
-    fn member(&self, atlas: &Atlas, gateways: &Gateways, table: &str, row: usize) -> Option<(Member, &'g str)> {
+    fn member(&self, atlas: &Atlas, gateways: &Gateways, table: &str, row: usize) -> Option<Member> {
         let id = self.cell(table, row, "id")?;
         let gateway = NodeId::of(&gateways.name(table, id));
         let label = atlas.site_with(gateway).map(|site| &site.label);
-        let member = Member {
+        Some(Member {
             id: id.into(),
             gateway,
             site: label.map(|it| it.site).or_else(|| Some(NodeId::of(self.controller(table, row)?).home_site())),
             host: label.and_then(|it| it.hosts.first().copied()),
             feeder: 0,
             rated_kw: self.cell(table, row, "rated_kw").and_then(|it| it.trim_ascii().parse().ok()),
-        };
-        let of_its_bus = || self.cell("bus", self.row("bus", self.cell(table, row, "bus")?)?, "feeder");
-        Some((member, self.cell(table, row, "feeder").or_else(of_its_bus).unwrap_or_default()))
+        })
     }
 
     /// By the program's `at`, or for a table that it lacks, as is usual.

@@ -53,7 +53,7 @@ impl Inspector {
         };
         let table_of = |device: &Device| program.table_of(&program.relations[device.relation]).unwrap_or_default();
         let declared = Vec::from_iter(in_force.all_devices().filter(|it| is_wanted(table_of(it), it.id)));
-        let census = undeclared.then(|| self.census(&world));
+        let census = undeclared.then(|| world.topology().map(|topology| self.census(&world, topology))).transpose()?;
         let watched = census.as_deref().map_or_else(Vec::new, |census| {
             let places = || census.places().filter(|&it| is_wanted(&census.tables[it.0].0, &census.member(it).id));
             Watched::each(&census.watched, |program, input| census.devices(&world, (program, input), places()))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use poletop_controller::inspect::{Tally, Totals};
 use poletop_keeper::Snapshot;
+use poletop_language::feeders::{Feeders, Topology};
 use poletop_language::{Grid, Program};
 use rayon::prelude::*;
 use rustc_hash::FxHashSet;
@@ -20,7 +21,7 @@ impl Inspector {
     /// As [`Inspector::devices`] for all of them, but with no rows for those that their areas have summed.
     pub fn feeders(&self, snapshot: &Snapshot, undeclared: bool) -> Result<Devices, Error> {
         let atlas = self.atlas(snapshot)?;
-        let census = self.census(&atlas);
+        let census = self.census(&atlas, atlas.topology()?);
         let checked = self.check_up(&atlas, Some(&census));
         let subtotals = Vec::from_iter(checked.subtotals().filter(|it| names_its_own_buses(it, &census)).cloned());
         let summed = FxHashSet::from_iter(subtotals.iter().flat_map(|subtotal| &subtotal.hosts));
@@ -56,9 +57,12 @@ impl Inspector {
         Ok(Devices { feeders: Some(describe(&census, &tallies, &rest)), ..devices })
     }
 
-    pub(crate) fn census(&self, atlas: &Atlas) -> Arc<Census> {
+    pub(crate) fn census(&self, atlas: &Atlas, topology: &Topology) -> Arc<Census> {
         let mut known = lock(&self.census);
-        let census = known.take().filter(|it| it.holds_for(atlas)).unwrap_or_else(|| Arc::new(Census::take(atlas)));
+        let census = known
+            .take()
+            .filter(|it| it.holds_for(atlas, topology))
+            .unwrap_or_else(|| Arc::new(Census::take(atlas, topology)));
         known.insert(census).clone()
     }
 }
@@ -102,31 +106,34 @@ fn describe(census: &Census, tallies: &[Option<Tally>], rest: &[Place]) -> Vec<F
 }
 
 /// The feeder of the inverter or the bus with this id, in any letter case.
-pub fn feeder_with<'g>(grid: &'g Grid, inverter_tables: &[&str], device: &str) -> Option<&'g str> {
+pub fn feeder_with<'g>(
+    grid: &'g Grid,
+    feeders: &Feeders<'g>,
+    inverter_tables: &[&str],
+    device: &str,
+) -> Option<&'g str> {
     let find = |table| {
         let is_it = |&(sheet, row): &(_, _)| cell(sheet, row, "id").is_some_and(|id| id.eq_ignore_ascii_case(device));
-        grid.find(table, "id", device).or_else(|| rows_of(grid, table).find(is_it))
+        let (_, row) = grid.find(table, "id", device).or_else(|| rows_of(grid, table).find(is_it))?;
+        Some(feeders.of(table, row))
     };
-    let (sheet, row) = inverter_tables.iter().copied().chain(["bus"]).find_map(find)?;
-    cell(sheet, row, "feeder").or_else(|| {
-        let (buses, bus) = grid.find("bus", "id", cell(sheet, row, "bus")?)?;
-        cell(buses, bus, "feeder")
-    })
+    inverter_tables.iter().copied().chain(["bus"]).find_map(find)?
 }
 
-/// The feeder's own row, with its buses and lines, and the devices of these tables that name it or one of its buses.
-pub fn model_of(grid: &Grid, device_tables: &[&str], feeder: Option<&str>) -> Grid {
+/// The feeder's own row, with the buses that are on it now, their lines, and the devices of these tables.
+pub fn model_of(grid: &Grid, feeders: &Feeders, device_tables: &[&str], feeder: Option<&str>) -> Grid {
     let rows = |table: &str, column, ids: &[&str]| {
         let sheet = grid.sheets.get(table)?;
         let rows = sheet.rows_among(sheet.column(column)?, ids.iter().copied());
         Some((table.to_owned(), Arc::new(sheet.with_only(rows))))
     };
-    let own = [rows("feeder", "id", feeder.as_slice()), rows("bus", "feeder", feeder.as_slice())];
+    let buses = feeders.buses_of(feeder.unwrap_or_default());
+    let own = [rows("feeder", "id", feeder.as_slice()), buses.map(|buses| ("bus".to_owned(), Arc::new(buses)))];
     let mut model = Grid { sheets: own.into_iter().flatten().collect() };
     let buses = Vec::from_iter(rows_of(&model, "bus").filter_map(|(sheet, row)| cell(sheet, row, "id")));
     let tables = device_tables.iter().filter(|table| !["feeder", "bus"].contains(table));
     let devices =
-        tables.filter_map(|table| rows(table, "feeder", feeder.as_slice()).or_else(|| rows(table, "bus", &buses)));
+        tables.filter_map(|table| rows(table, "bus", &buses).or_else(|| rows(table, "feeder", feeder.as_slice())));
     let rest = Vec::from_iter(devices.chain(rows("line", "to_bus", &buses)));
     model.sheets.extend(rest);
     model

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use poletop_keeper::Snapshot;
+use poletop_language::feeders::Feeders;
 use poletop_language::{Kind, Role};
 use poletop_plan::vocabulary::VOLTAGE;
 
@@ -27,10 +28,14 @@ impl Inspector {
         let (program, inverters) = (&world.program, world.inverter_tables());
         let sensors = program.inputs_known_as(VOLTAGE).map(|(_, table)| table);
         let shown = Vec::from_iter(inverters.iter().copied().chain(sensors));
+        let feeders = || world.topology().map(|topology| Feeders::new(program, whole, topology));
         let mut grid = match (&query.feeder, &query.feeder_of) {
             (None, None) => whole.clone(),
-            (Some(feeder), None) => model_of(whole, &shown, Some(feeder)),
-            (None, Some(device)) => model_of(whole, &shown, feeder_with(whole, &inverters, device)),
+            (Some(feeder), None) => model_of(whole, &feeders()?, &shown, Some(feeder)),
+            (None, Some(device)) => {
+                let feeders = feeders()?;
+                model_of(whole, &feeders, &shown, feeder_with(whole, &feeders, &inverters, device))
+            }
             (Some(_), Some(_)) => return Err(Error::Refused("give `feeder` or `feeder_of`, but not both".to_owned())),
         };
         let is_a_fact = |name: &str| world.program.relations.iter().any(|it| it.name == name && it.kind == Kind::Fact);

@@ -1,6 +1,7 @@
 //! Which rows were asked for: by their first cells, or by a row that they name.
 
-use poletop_language::{Number, Relation, RelationId, Type};
+use poletop_language::feeders::Feeders;
+use poletop_language::{FEEDER, Number, Relation, RelationId, Type};
 use rustc_hash::FxHashMap;
 
 use crate::Error;
@@ -101,7 +102,7 @@ fn require_row(world: &World, table: RelationId, id: &str) -> Result<(), Error> 
     Err(Error::unknown(name, id, rows_of(grid, name).filter_map(|(sheet, row)| cell(sheet, row, column))))
 }
 
-/// By table and row: whether it is the row `TABLE:ID`, or names that through any chain of columns.
+/// By table and row: whether it is the row `TABLE:ID`, or names that through any chain of columns. The topology overrules a `feeder` column.
 pub fn members(world: &World, of: &str) -> Result<Vec<Vec<bool>>, Error> {
     let (program, model) = (world.in_force.program(), world.in_force.model());
     let (name, id) = of.split_once(':').ok_or(Error::Refused("write `of` as TABLE:ID, like feeder:f1".to_owned()))?;
@@ -111,12 +112,23 @@ pub fn members(world: &World, of: &str) -> Result<Vec<Vec<bool>>, Error> {
     require_row(world, table, id)?;
     let mut reached = Vec::from_iter(model.row_of(table, id).map(|row| (table, row)));
 
-    let mut named_by: FxHashMap<_, Vec<_>> = FxHashMap::default();
+    let (topology, mut named_by) = (world.topology()?, FxHashMap::<_, Vec<_>>::default());
+    let (feeders, feeder_table) = (Feeders::new(program, &world.grid, topology), program.relation_named(FEEDER));
+    let place = |table: Option<RelationId>, id: &str| table.zip(model.row_of(table?, id));
+    for (id, on) in &topology.feeders {
+        let member = place(program.relation_named(&topology.table), id);
+        for feeder in on.iter().filter_map(|feeder| place(feeder_table, feeder)) {
+            named_by.entry(feeder).or_default().extend(member);
+        }
+    }
     for table in types() {
         for (number, row) in model.rows[table].iter().enumerate() {
+            let is_switched =
+                row[0].as_text().is_some_and(|id| feeders.is_switched(&program.relations[table].name, id));
             for (column, value) in program.relations[table].columns.iter().zip(row).skip(1) {
                 if let (Type::Id(other), Some(id)) = (column.ty, value.as_text())
                     && let Some(named) = model.row_of(other, id)
+                    && !(is_switched && Some(other) == feeder_table)
                 {
                     named_by.entry((other, named)).or_default().push((table, number));
                 }

@@ -268,12 +268,7 @@ impl Subject<'_> {
             readings: Vec::new(),
             missing: Vec::new(),
             disagreement: None,
-            overrides: self
-                .output
-                .overrides(reported, self.world, self.overrides)
-                .iter()
-                .map(Into::into)
-                .collect(),
+            overrides: self.output.overrides(reported, self.world, self.overrides).iter().map(Into::into).collect(),
         }
     }
 

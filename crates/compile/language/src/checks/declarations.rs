@@ -25,7 +25,6 @@ impl<'a> Checker<'a> {
             self.type_columns(relation, declaration);
             self.check_shape(relation, declaration);
             self.check_ranges(relation, declaration);
-            self.check_stop(relation, declaration);
         }
     }
 
@@ -86,7 +85,9 @@ impl<'a> Checker<'a> {
         let (mut kind, mut role) = (declaration.kind, declaration.role);
         for &(clause, span) in &declaration.clauses {
             let problem = match (clause, &mut kind) {
-                (Clause::At(_) | Clause::As(_) | Clause::Everywhere | Clause::Stop(_) | Clause::Topology, _) => continue,
+                (Clause::At(_) | Clause::As(_) | Clause::Everywhere | Clause::Stop(_) | Clause::Topology, _) => {
+                    continue;
+                }
                 (Clause::Optional, Kind::Input { optional: optional @ false }) => {
                     *optional = true;
                     continue;

@@ -102,6 +102,7 @@ impl Checker<'_> {
         let count = self.program.relations.len();
         let (mut used, mut derived) = (vec![false; count], vec![false; count]);
         used[CONTROLLER] = true;
+        used[self.program.topology.unwrap_or(CONTROLLER)] = true;
         for rule in &self.program.rules {
             derived[rule.head] |= !rule.failsafe;
             rule.reads().for_each(|atom| used[atom.relation] |= atom.relation != rule.head);

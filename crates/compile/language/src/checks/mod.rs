@@ -75,6 +75,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     checker.check_uses();
     checker.declare();
     checker.declare_aliases();
+    checker.check_stops();
     checker.check_homes();
     checker.declare_commands();
     checker.check_heads();

@@ -15,7 +15,10 @@ impl Checker<'_> {
             let is_of_feeders =
                 matches!(types[..], [Type::Id(own), Type::Id(on)] if own != on && self.name(on) == FEEDER);
             let (problem, help) = if relation.kind != Kind::View || relation.role != Role::Plain || !is_of_feeders {
-                ("only a view of rows and their feeders can be the `topology`", "as in `view on(bus, feeder) topology.`")
+                (
+                    "only a view of rows and their feeders can be the `topology`",
+                    "as in `view on(bus, feeder) topology.`",
+                )
             } else if relation.live {
                 ("the `topology` cannot depend on readings", "keep the positions of switches in a `fact`")
             } else if self.program.topology.replace(view).is_some() {

@@ -41,6 +41,8 @@ pub struct Content {
     pub revoked_operators: Vec<String>,
     /// The last revision that could change the plan.
     pub planned: Revision,
+    /// The last change of facts that could move a device to another feeder.
+    pub switched: Revision,
     pub lineage: Arc<Lineage>,
 }
 
@@ -64,7 +66,11 @@ impl Deploy {
     }
 
     pub fn checked(&self) -> Result<Program, Diagnostics> {
-        self.checked.get_or_init(|| poletop_language::check(&self.program.name, &self.program.text)).clone()
+        self.check().clone()
+    }
+
+    fn check(&self) -> &Result<Program, Diagnostics> {
+        self.checked.get_or_init(|| poletop_language::check(&self.program.name, &self.program.text))
     }
 
     /// So that one program is not checked again for each deploy or copy.
@@ -189,6 +195,9 @@ impl Content {
         if edit.changes_the_plan() {
             self.planned = revision;
         }
+        if self.could_be_switched_by(&edit) {
+            self.switched = revision;
+        }
         let model_in_force = self.deploys.last().map(|deploy| deploy.model).unwrap_or_default();
         match edit {
             Edit::Deploy { program, model: None } => self.deploy(revision, program, model_in_force),
@@ -246,6 +255,25 @@ impl Content {
             }
             Edit::Replan => {}
         }
+    }
+
+    fn could_be_switched_by(&self, edit: &Edit) -> bool {
+        let switches_by =
+            |fact: &str| self.deploys.last().is_some_and(|it| it.check().as_ref().is_ok_and(|it| it.switches_by(fact)));
+        match edit {
+            Edit::Put(rows) => rows.first().is_some_and(|row| switches_by(&row.relation)),
+            Edit::Lift { relation, .. } => switches_by(relation),
+            Edit::Delete { delete, .. } => switches_by(&delete.relation),
+            Edit::End(ended) => {
+                self.facts.lifetimes().any(|(_, it)| ended.contains(&it.revision) && switches_by(&it.relation))
+            }
+            _ => false,
+        }
+    }
+
+    /// The last revision that could change which devices belong to a row: a deploy, or a switching.
+    pub fn rewired(&self) -> Revision {
+        self.deploys.last().map_or(Revision(0), |deploy| deploy.revision.max(self.switched))
     }
 
     pub fn new_grids(&self) -> Vec<Revision> {

@@ -81,6 +81,7 @@ fn content(old: old::Content, dropped_states: Drops) -> Option<Content> {
         revoked: old.revoked.into_iter().map(revocation).collect(),
         revoked_operators: old.revoked_operators,
         planned: Revision(old.planned),
+        switched: Revision(0),
         // So that every slice gets a new revision, and replaces the assignments of the earlier release, whose rules cannot be run.
         lineage: Arc::default(),
     })

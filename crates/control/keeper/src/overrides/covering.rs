@@ -4,14 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::belonging::Belonging;
+use poletop_language::feeders::Topology;
 use poletop_language::{Gateways, Grid, Program, Relation, Role};
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::{Cover, Override, Piece, Reach};
 use poletop_plan::permit::in_batches;
 use poletop_plan::{NodeId, Revision};
+use poletop_reference::topology;
 
 use super::overruling::Restraints;
-use crate::ledger::{Content, Pieces, SavedOverride};
+use crate::ledger::{Content, Pieces, SavedOverride, facts};
 
 /// With its terms and its seal, a piece then usually fits one datagram.
 const PIECE_BYTES: usize = 450;
@@ -63,6 +65,16 @@ pub(super) fn open(content: &Content) -> Option<(Program, Grid)> {
     Some((content.program()?, content.model()?.grid().ok()?))
 }
 
+/// The same, with the topology that the facts give.
+pub(super) fn open_as_switched(content: &Content) -> Option<(Program, Grid, Topology)> {
+    let (program, grid) = open(content)?;
+    let topology = match program.topology {
+        Some(_) => topology(&program, &facts::apply(&program, grid.clone(), &content.facts).ok()?).ok()?,
+        None => Topology::default(),
+    };
+    Some((program, grid, topology))
+}
+
 fn leased_output<'a>(program: &'a Program, name: &str) -> Result<&'a Relation, String> {
     let outputs = || program.relations.iter().filter(|it| it.has_setpoints());
     match outputs().find(|it| it.name == name) {
@@ -80,11 +92,11 @@ fn leased_output<'a>(program: &'a Program, name: &str) -> Result<&'a Relation, S
 impl CoverJob {
     pub fn run(&self) -> Covered {
         let CoverJob { content, as_of, new, outdated } = self;
-        let Some((program, grid)) = open(content) else {
+        let Some((program, grid, topology)) = open_as_switched(content) else {
             let new = new.iter().map(|_| Err("the keepers have no program and grid model yet".into())).collect();
             return Covered { as_of: *as_of, new, gained: None };
         };
-        let mut finder = Finder::new(&program, &grid);
+        let mut finder = Finder::new(&program, &grid, &topology);
         let mut restraints = Restraints::new(&program, &grid, &content.facts);
         let new = Vec::from_iter(new.iter().map(|wanted| {
             let pieces = finder.first_pieces(&program, wanted)?;
@@ -99,8 +111,8 @@ impl CoverJob {
 }
 
 impl<'a> Finder<'a> {
-    pub fn new(program: &'a Program, grid: &'a Grid) -> Finder<'a> {
-        Finder { belonging: Belonging::of(program, grid), gateways: Gateways::of(grid) }
+    pub fn new(program: &'a Program, grid: &'a Grid, topology: &'a Topology) -> Finder<'a> {
+        Finder { belonging: Belonging::of(program, grid, topology), gateways: Gateways::of(grid) }
     }
 
     pub fn gateway_of(&self, (_, table, id): Member) -> NodeId {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use poletop_plan::overrides::{Override, Piece};
 use serde::{Deserialize, Serialize};
 
-use super::covering::{Finder, open};
+use super::covering::{Finder, open_as_switched};
 use crate::Keeper;
 use crate::footprint::Size;
 use crate::ledger::Content;
@@ -48,8 +48,8 @@ impl Keeper {
 
 /// A device that returns to its row is covered already. A rollback must not be refused in vain, so it is presumed to bring such.
 pub fn growth(overrides: &[Outline], before: &Content, after: &Content, is_a_rollback: bool) -> Option<Size> {
-    let ((old_program, old_grid), (program, grid)) = (open(before)?, open(after)?);
-    let (mut old, mut new) = (Finder::new(&old_program, &old_grid), Finder::new(&program, &grid));
+    let opened = [open_as_switched(before)?, open_as_switched(after)?];
+    let [mut old, mut new] = opened.each_ref().map(|(program, grid, topology)| Finder::new(program, grid, topology));
     let mut total = Size::default();
     for Outline { terms, rows, size } in overrides {
         let (mut known, mut all) = (BTreeSet::new(), BTreeSet::new());

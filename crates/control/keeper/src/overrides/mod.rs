@@ -60,7 +60,7 @@ pub struct OverrideDesk {
 }
 
 pub(crate) fn last_deploy(ledger: &Ledger) -> Revision {
-    ledger.content.deploys.last().map_or(Revision(0), |deploy| deploy.revision)
+    ledger.content.rewired()
 }
 
 impl Keeper {

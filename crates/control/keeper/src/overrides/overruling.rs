@@ -8,7 +8,7 @@ use poletop_plan::overrides::{Override, Reach};
 use poletop_reference::{Restraint, restraints};
 
 use super::Outline;
-use super::covering::{Finder, open};
+use super::covering::{Finder, open_as_switched};
 use crate::job::Shelved;
 use crate::ledger::{Content, Edit, Facts, Pieces, facts, terms_of};
 use crate::{Keeper, printable};
@@ -71,8 +71,9 @@ fn raising(overruled: &[&Restraint]) -> Option<String> {
 /// What the overrides overrule, by the fact and the device. Each has the name of one that does so.
 fn overruled<'a>(overrides: &[&'a Outline], content: &Content) -> BTreeMap<(String, String), (&'a str, Restraint)> {
     let mut all = BTreeMap::new();
-    let Some((program, grid)) = open(content) else { return all };
-    let (mut finder, mut restraints) = (Finder::new(&program, &grid), Restraints::new(&program, &grid, &content.facts));
+    let Some((program, grid, topology)) = open_as_switched(content) else { return all };
+    let (mut finder, mut restraints) =
+        (Finder::new(&program, &grid, &topology), Restraints::new(&program, &grid, &content.facts));
     for Outline { terms, rows, .. } in overrides {
         let members = rows.iter().flat_map(|row| finder.members_of(row).into_iter().flatten());
         let ids = BTreeSet::from_iter(members.map(|(.., id)| id));

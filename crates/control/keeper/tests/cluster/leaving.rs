@@ -138,7 +138,7 @@ fn an_output_that_is_dropped_during_a_stop_is_at_its_failsafe_after_the_lift_and
     let inverter = DeviceName { table: "inverter".into(), id: "any".into() };
     let mut is_stopped = |cluster: &mut Cluster| {
         let snapshot = theirs.unpack_snapshot(&ours.pack_snapshot(&cluster.read())).unwrap();
-        !snapshot.overrides.overrides_of(&inverter, "limit").is_empty()
+        !snapshot.overrides.overrides_of(&inverter, "limit", None).is_empty()
     };
     cluster.save(Change::Stop { reason: "an order".into() });
     assert!(is_stopped(&mut cluster) && is_stopped(&mut cluster));

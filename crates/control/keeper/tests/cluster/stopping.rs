@@ -43,7 +43,7 @@ fn a_stop_that_is_saved_while_a_deploy_compiles_is_not_loosened_by_it() {
     let mut cluster = running(&text("stop 0", 5));
     let leader = cluster.settle(3);
     cluster.compile_time = seconds(3);
-    let ticket = cluster.send(leader, deploy("next.rules", &text("stop none", 5)));
+    let ticket = cluster.send_as("bob", leader, deploy("next.rules", &text("stop none", 5)));
     cluster.run_for(seconds(1));
     cluster.save(stop());
     cluster.run_for(seconds(10));

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, Draft, GridModel, KeysInUse, Periods, PeriodsQuery, Preview, Reach, Relations,
-    Rows, Sites, Why,
+    Checked, Comparison, Deploys, Devices, Draft, GridModel, KeysInUse, Periods, PeriodsQuery, Preview, Reach,
+    Relations, Rows, Sites, Why,
 };
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};

@@ -148,10 +148,12 @@ impl Count {
         for (gateway, ports) in ports {
             // A gateway that counts other devices than the grid gives it has yet to get its assignment.
             let answer = answers.get(gateway).filter(|it| it.devices as usize + it.others.len() == ports.len());
-            let others = answer.map(|it| BTreeMap::from_iter(it.others.iter().map(|(port, it)| (port.split_once('/'), *it))));
+            let others =
+                answer.map(|it| BTreeMap::from_iter(it.others.iter().map(|(port, it)| (port.split_once('/'), *it))));
             for (place, id) in ports {
                 let (output, port) = (&outputs[*place], Some((&*outputs[*place].name, &**id)));
-                let standing = others.as_ref().map_or(Standing::Unknown, |it| *it.get(&port).unwrap_or(&Standing::Seen));
+                let standing =
+                    others.as_ref().map_or(Standing::Unknown, |it| *it.get(&port).unwrap_or(&Standing::Seen));
                 running[*place] += usize::from(standing == Standing::Running);
                 let worst = devices.entry((&output.table, id)).or_insert(standing);
                 *worst = std::cmp::max_by_key(*worst, standing, |&it| gravity(it));
