@@ -43,4 +43,5 @@ The story is `dead_sensor_freezes_a_ramp`, and the case is `through-states`.
 | --- | --- |
 | The case `second-capacitor`, `gaps`: `switch` of c2 and c3 goes from 1 by rule to `failsafe` | They lack the position or the clock, so their count of operations stands still. They were closing on a count that could be wrong. |
 | One in five states of the random programs is now `optional stands` in place of `optional` | So that both meanings are compared. |
+| The SQLite oracle passes marks through states, and bounds fail-safes by own rows | It had the old meaning. It takes the list of bounding rules from the language, and works the rest out itself. |
 | The snapshot of `syntax-slips.rules` | It lists the words that may end a declaration. |

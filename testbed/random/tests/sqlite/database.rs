@@ -1,6 +1,8 @@
 //! Runs a program in SQLite: each rule is a query, repeated until nothing changes.
 
-use poletop_language::{Column, Kind, Model, Number, Program, Readings, RelationId, Row, Rule, Take, Type, Value};
+use poletop_language::{
+    Column, Kind, Model, Number, OwnBounds, Program, Readings, RelationId, Role, Row, Rule, Take, Type, Value,
+};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Result};
@@ -31,7 +33,7 @@ impl<'a> Database<'a> {
             if program.relations[stratum.relations[0]].live {
                 database.repeat(bare.iter().map(|rule| rule.derive("bones", &bare)))?;
                 database.repeat(whole.iter().flat_map(|rule| rule.mark_faults(&whole)))?;
-                database.repeat(bare.iter().map(Query::spread_marks))?;
+                database.repeat(bare.iter().map(|rule| rule.spread("marks")))?;
             }
         }
         let needs_no_reading = |rule: &Rule| {
@@ -40,7 +42,44 @@ impl<'a> Database<'a> {
         };
         let failsafes = program.rules.iter().enumerate().filter(|(_, it)| it.failsafe || needs_no_reading(it));
         database.repeat(failsafes.map(|(rule, _)| query(rule, false).derive("failsafes", &[])))?;
+        database.mark_through_states()?;
+        database.bound_by_own_rows()?;
         Ok(database)
+    }
+
+    fn mark_through_states(&self) -> Result<()> {
+        let (program, relations) = (self.program, self.program.relations.iter().enumerate());
+        let rules = program.rules.iter().filter(|rule| !rule.failsafe && program.relations[rule.head].live);
+        let to_its_state = relations.clone().filter_map(|(commands, relation)| {
+            let Role::Commands { state } = relation.role else { return None };
+            let passes =
+                matches!(program.relations[state].role, Role::State { .. }) && !program.relations[state].stands;
+            let rows = format!("SELECT * FROM bones{state} WHERE c0 IN (SELECT c0 FROM blind{commands})");
+            passes.then(|| format!("INSERT OR IGNORE INTO blind{state} {rows}"))
+        });
+        self.repeat(rules.map(|rule| Query::new(program, rule, true).spread("blind")).chain(to_its_state))?;
+        let outputs = relations.filter(|(_, relation)| relation.has_setpoints());
+        self.repeat(outputs.map(|(id, _)| format!("INSERT OR IGNORE INTO marks{id} SELECT * FROM blind{id}")))
+    }
+
+    /// Runs the views beneath those rules again, with each timed atom taken to hold, and then puts their rows back.
+    fn bound_by_own_rows(&self) -> Result<()> {
+        let (program, OwnBounds { rules, views, assumed }) = (self.program, self.program.own_bounds());
+        let queries =
+            |rules: &[usize]| Vec::from_iter(rules.iter().map(|&it| Query::new(program, &program.rules[it], false)));
+        let replace = |view, table, from| {
+            format!("DELETE FROM {table}{view}; INSERT INTO {table}{view} SELECT * FROM {from}{view};")
+        };
+        for view in views.union(&assumed) {
+            self.connection.execute_batch(&(replace(view, "drafts", "rows") + &format!("DELETE FROM rows{view}")))?;
+        }
+        self.connection.execute_batch(&list(assumed.iter().map(|view| replace(view, "rows", "bones")), ""))?;
+        for stratum in program.strata.iter().filter(|stratum| views.contains(&stratum.relations[0])) {
+            let whole = queries(&stratum.rules);
+            self.repeat(whole.iter().map(|rule| rule.derive("rows", &whole)))?;
+        }
+        self.repeat(queries(&rules).iter().map(|rule| rule.derive("failsafes", &[])))?;
+        self.connection.execute_batch(&list(views.union(&assumed).map(|view| replace(view, "rows", "drafts")), ""))
     }
 
     /// Works out every total afresh from the last round's, until none changes. The reference orders the groups instead.
@@ -83,7 +122,7 @@ impl<'a> Database<'a> {
         let relation = &self.program.relations[id];
         let columns = list((0..relation.columns.len()).map(|column| format!("c{column}")), ", ");
         let create = |table| format!("CREATE TABLE {table}{id}({columns}, UNIQUE({columns}));");
-        let mut sql = list(["rows", "bones", "marks", "failsafes", "drafts"].map(create), "");
+        let mut sql = list(["rows", "bones", "marks", "blind", "failsafes", "drafts"].map(create), "");
         let mut insert = |table: &str, row: &[Value]| {
             sql += &format!("INSERT INTO {table}{id} VALUES ({});", list(row.iter().map(literal), ", "));
         };
@@ -103,7 +142,7 @@ impl<'a> Database<'a> {
                 match reading.filter(|values| !relation.columns[1..].iter().zip(*values).any(is_outside)) {
                     Some(values) => insert("rows", &row(values)),
                     None if !relation.marks_when_missing() => {}
-                    None => insert("marks", &bare),
+                    None => ["marks", "blind"].into_iter().for_each(|table| insert(table, &bare)),
                 }
             }
         }

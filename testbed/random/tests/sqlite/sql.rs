@@ -1,7 +1,7 @@
 //! A checked rule as SQL. Numbers are integer millionths, and a value that cannot be computed is NULL.
 //!
 //! Relation N has its rows in `rowsN`, its skeleton in `bonesN` with 0 in measured columns, and the marked rows of
-//! that in `marksN`.
+//! that in `marksN`. `blindN` has those that a missing reading reaches, also by way of states.
 
 use poletop_language::{
     Aggregate, Atom, Binary, Compare, Expr, HeadTerm, Program, RelationId, Rule, Term, Unary, Value,
@@ -77,11 +77,11 @@ impl<'a> Query<'a> {
     }
 
     /// In the skeleton: marks the heads of the bindings in which a live atom, negated or not, matches a marked row.
-    pub fn spread_marks(&self) -> String {
+    pub fn spread(&self, marks: &str) -> String {
         let atoms = self.rule.atoms.iter().chain(&self.rule.negated);
-        let marked = list(atoms.map(|atom| self.exists("marks", atom)).chain(["0".into()]), " OR ");
+        let marked = list(atoms.map(|atom| self.exists(marks, atom)).chain(["0".into()]), " OR ");
         let columns = list((0..self.rule.terms.len()).map(|column| format!("c{column}")), ", ");
-        format!("{} SELECT {columns} FROM ({})", self.insert("marks"), self.bindings(&marked))
+        format!("{} SELECT {columns} FROM ({})", self.insert(marks), self.bindings(&marked))
     }
 
     fn insert(&self, into: &str) -> String {
