@@ -16,6 +16,7 @@ mod survey;
 mod world;
 
 pub use facts::FactChange;
+pub use program::deployable;
 pub use readings::with_states;
 pub use survey::Survey;
 pub use world::{Shape, World};

@@ -2,7 +2,7 @@
 
 use poletop_lakeshore::Size;
 use poletop_language::{Grid, NamedRow};
-use poletop_random::{Shape, World};
+use poletop_random::{Shape, World, deployable};
 use poletop_scenario::{PlantEvent, ProgramText, Quantity, Request, Roster, cells};
 
 use crate::draws::Draws;
@@ -103,7 +103,7 @@ impl Subject {
     pub fn program(&mut self, draws: &mut Draws) -> ProgramText {
         self.editions += 1;
         let text = match &self.kind {
-            Kind::Random(world, write) => write(world, draws.seed()),
+            Kind::Random(world, write) => deployable(write(world, draws.seed())),
             Kind::Example(example) => example.edition(self.editions),
         };
         ProgramText { name: format!("edition-{}.rules", self.editions), text }

@@ -77,10 +77,7 @@ impl Inspector {
             let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
             preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });
         }
-        if preview.shelved.is_empty()
-            && let Some(sentence) =
-                released([snapshot, &after], &pairs, [(&world.in_force, &live[0]), (&next, &live[1])])
-        {
+        if let Some(sentence) = released([snapshot, &after], &pairs, [(&world.in_force, &live[0]), (&next, &live[1])]) {
             preview.undoes(sentence);
         }
         preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);

@@ -13,6 +13,7 @@ mod second_edition;
 mod views;
 mod walk;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use crate::World;
@@ -21,6 +22,16 @@ use crate::schema::{Declared, FACTS, INPUTS, Sort, TABLES};
 
 /// Drafts to try before settling for the best of them.
 const DRAFTS: usize = 12;
+
+/// Keepers refuse a new program whose fail-safe would ignore a fact. This gives each such output the `take` that they suggest.
+pub fn deployable(mut text: String) -> String {
+    let Ok(program) = poletop_language::check("random.rules", &text) else { return text };
+    let end_of_output = |(rule, _): (usize, _)| program.relations[program.rules[rule].head].span.end;
+    for end in BTreeSet::from_iter(program.loose_restraints().into_iter().map(end_of_output)).into_iter().rev() {
+        text.insert_str(end, " take min");
+    }
+    text
+}
 
 impl World {
     /// The text of a program that is valid on this grid. Nine in ten are chosen for having mostly computed setpoints

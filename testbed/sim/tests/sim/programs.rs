@@ -1,7 +1,7 @@
 //! While the readings move, every setpoint is the reference's on some cut of them.
 
 use poletop_language::Attachment;
-use poletop_random::World;
+use poletop_random::{World, deployable};
 use poletop_record::Source;
 use poletop_scenario::{Happening, PlantEvent, ProgramText};
 
@@ -29,7 +29,7 @@ fn check_cuts(seeds: u64, write: fn(&World, u64) -> String, attachment: Attachme
     let mut checked = 0;
     for seed in 0..seeds {
         let world = World::new(seed);
-        let program = ProgramText { name: "random.rules".into(), text: write(&world, seed) };
+        let program = ProgramText { name: "random.rules".into(), text: deployable(write(&world, seed)) };
         let mut stage = Stage::on(world.grid().clone(), program, 4.0).attached(attachment);
         (stage.0.seed, stage.0.links, stage.0.readings) = (seed, UNRELIABLE, Some(world.complete_readings(seed)));
         for step in 0..25 {

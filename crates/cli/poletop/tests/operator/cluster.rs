@@ -13,7 +13,7 @@ use serde_json::Value;
 
 pub const POLETOP: &str = env!("CARGO_BIN_EXE_poletop");
 pub const PROGRAM: &str = "table pump(id; controller) at controller. fact cap(pump; kw: number) at pump.
-    output limit(pump; kw: number) at pump. failsafe limit(P, 0) if pump(P, _). limit(P, Kw) if cap(P, Kw).";
+    output limit(pump; kw: number) at pump take min. failsafe limit(P, 0) if pump(P, _). limit(P, Kw) if cap(P, Kw).";
 
 pub struct Cluster {
     /// They end when their standard input closes.

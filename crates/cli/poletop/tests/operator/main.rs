@@ -24,7 +24,9 @@ fn an_operators_day() {
     cluster.assert_fails("put cap pump=p1 --from caps.txt", 2, "cannot be used with");
     cluster.assert_fails("put cap p1 1", 2, "name the column");
 
-    assert_eq!(cluster.json("put cap pump=p1 kw=5"), json!({"outcome": "saved", "revision": 2, "warnings": ""}));
+    let mut saved = cluster.json("put cap pump=p1 kw=5");
+    assert_eq!(saved.as_object_mut().unwrap().remove("reach").unwrap()["out_of_reach"], json!(["pump/p1"]));
+    assert_eq!(saved, json!({"outcome": "saved", "revision": 2, "warnings": ""}));
     cluster.says("put cap pump=p1 kw=3 --for 2h");
     let facts = cluster.says("facts");
     assert!(facts.contains("revision 3, ends in 1h") && facts.contains("\n  covers cap kw=5 pump=p1"), "{facts}");

@@ -2,7 +2,7 @@
 //!
 //! No check can tell for sure, so this goes by the text. Other names for variables, or another threshold, add no condition.
 
-use poletop_language::{Atom, Program, Rule, Term, Value};
+use poletop_language::{Atom, Compare, Comparison, Expr, NamedRow, Program, Rule, Term, Value};
 
 #[derive(PartialEq)]
 enum Condition<'a> {
@@ -13,14 +13,14 @@ enum Condition<'a> {
     Comparison,
 }
 
-/// The line of such a rule in the `new` program.
-pub fn narrowed_rule(old: &Program, new: &Program, fact: &str) -> Option<usize> {
+/// The line of such a rule in the `new` program, for one row of the fact.
+pub fn narrowed_rule(old: &Program, new: &Program, fact: &str, row: &NamedRow) -> Option<usize> {
     rules_that_need(old, fact).find_map(|(_, before)| {
         let head = &old.relations[before.head].name;
         let successors = rules_that_need(new, fact).filter(|(_, it)| new.relations[it.head].name == *head);
-        let (successors, known) = (Vec::from_iter(successors), conditions(old, before));
+        let (successors, known) = (Vec::from_iter(successors), conditions(old, before, fact, row));
         let has_gained = |rule: &Rule| {
-            let own = conditions(new, rule);
+            let own = conditions(new, rule, fact, row);
             let count = |among: &[Condition], one| among.iter().filter(|&it| it == one).count();
             own.iter().any(|one| count(&own, one) > count(&known, one))
         };
@@ -34,7 +34,7 @@ fn rules_that_need<'a>(program: &'a Program, fact: &str) -> impl Iterator<Item =
     program.rules.iter().enumerate().filter(move |(_, rule)| rule.implied.is_none() && needs_it(rule))
 }
 
-fn conditions<'a>(program: &'a Program, rule: &'a Rule) -> Vec<Condition<'a>> {
+fn conditions<'a>(program: &'a Program, rule: &'a Rule, fact: &str, row: &NamedRow) -> Vec<Condition<'a>> {
     let name = |atom: &Atom| &*program.relations[atom.relation].name;
     let literals = rule.atoms.iter().flat_map(|atom| {
         atom.terms.iter().enumerate().filter_map(move |(column, term)| match term {
@@ -44,5 +44,21 @@ fn conditions<'a>(program: &'a Program, rule: &'a Rule) -> Vec<Condition<'a>> {
     });
     let atoms = rule.atoms.iter().map(|atom| Condition::Holds(name(atom)));
     let negated = rule.negated.iter().map(|atom| Condition::HoldsNot(name(atom)));
-    atoms.chain(negated).chain(literals).chain(rule.comparisons.iter().map(|_| Condition::Comparison)).collect()
+    let comparisons = rule.comparisons.iter().filter(|it| !excludes_another(program, rule, it, fact, row));
+    atoms.chain(negated).chain(literals).chain(comparisons.map(|_| Condition::Comparison)).collect()
+}
+
+/// As `P != "p2"` does, beside `tag(P)`, for a row of `p1`.
+fn excludes_another(program: &Program, rule: &Rule, comparison: &Comparison, fact: &str, row: &NamedRow) -> bool {
+    let Comparison { left: Expr::Variable(variable), op: Compare::Ne, right: Expr::Literal(Value::Text(id)), .. } =
+        comparison
+    else {
+        return false;
+    };
+    rule.atoms.iter().filter(|atom| program.relations[atom.relation].name == fact).all(|atom| {
+        let mut columns = atom.terms.iter().zip(&program.relations[atom.relation].columns);
+        columns.any(|(term, column)| {
+            *term == Term::Variable(*variable) && row.get(&column.name).is_some_and(|own| **own != **id)
+        })
+    })
 }

@@ -77,9 +77,11 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
         losing(fact, &rows, &format!(", since {why}"))
     };
     let narrowed = |fact: &Relation| {
-        let line = narrowed_rule(&old, &new, &fact.name).filter(|_| !Effect::of(&old, fact).is_none())?;
-        let put = counted_on(fact, &old_model, before).into_iter().filter(|row| row.put.is_some());
-        losing(fact, &Vec::from_iter(put), &format!(" wherever the new condition of the rule on line {line} fails"))
+        let line_for =
+            |layer: &Layer| layer.put.as_ref().and_then(|_| narrowed_rule(&old, &new, &fact.name, &layer.row));
+        let rows = Vec::from_iter(counted_on(fact, &old_model, before).into_iter().filter(|it| line_for(it).is_some()));
+        let line = line_for(rows.first()?).filter(|_| !Effect::of(&old, fact).is_none())?;
+        losing(fact, &rows, &format!(" wherever the new condition of the rule on line {line} fails"))
     };
     declared_facts(&old)
         .filter_map(|fact| shelved(fact).or_else(|| narrowed(fact)))

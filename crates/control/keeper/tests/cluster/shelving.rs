@@ -111,5 +111,6 @@ fn a_rule_that_no_longer_applies_to_a_saved_row_needs_consent() {
     cluster.save(put("cap feeder=f1 kw=0"));
     cluster.assert_refuses(with(&format!("{CAP} limit(F, Kw) if cap(F, Kw), F != \"f1\".")), "would lose its effect");
     cluster.assert_refuses(with(&format!("{CAP} limit(\"f2\", Kw) if cap(\"f2\", Kw).")), "the new condition");
+    cluster.save(with(&format!("{CAP} limit(F, Kw) if cap(F, Kw), F != \"f2\".")));
     cluster.save(with(&format!("{CAP} limit(Feeder, Most / 2) if cap(Feeder, Most).")));
 }
