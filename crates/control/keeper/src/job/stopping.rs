@@ -11,10 +11,11 @@ use poletop_plan::Output;
 use super::compile;
 use crate::ledger::Content;
 
-/// Whether the program in force has an output that only its plan stops.
+/// Whether there is an output, set or dropped, that only its plan stops.
 pub(super) fn could_be_loosened(content: &Content) -> bool {
     let mut relations = content.program().into_iter().flat_map(|program| program.relations);
     relations.any(|it| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never)
+        || content.dropped.values().any(|it| it.name != LIMIT && it.stop != Stop::Never)
 }
 
 pub(super) fn check(before: &Content, plan: &Plan) -> Result<(), Diagnostics> {
@@ -38,7 +39,8 @@ pub(super) fn check(before: &Content, plan: &Plan) -> Result<(), Diagnostics> {
 
 fn outputs(plan: &Plan) -> impl Iterator<Item = &Output> {
     let parts = plan.slices.iter().flat_map(|slice| &slice.parts);
-    parts.flat_map(|part| part.outputs()).filter(|output| *output.name != *LIMIT)
+    let dropped = plan.slices.iter().flat_map(|slice| slice.dropped.values().flatten()).map(|it| &it.output);
+    parts.flat_map(|part| part.outputs()).chain(dropped).filter(|output| *output.name != *LIMIT)
 }
 
 fn stopped_at(output: &Output) -> Option<Number> {
