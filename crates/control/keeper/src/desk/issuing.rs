@@ -103,12 +103,12 @@ impl Keeper {
         }
     }
 
-    /// The saves that may go with this plan. Overrides must first cover the devices that its deploy has brought.
+    /// The saves that may go with this plan. Overrides must first cover the devices that its deploy or switching has brought.
     fn saves_with(&self, plan: Revision) -> Option<Saves> {
         let is_the_newest = plan == self.ledger().content.planned;
         let present = is_the_newest.then(|| self.lasting_saves()).flatten();
         let saves = present.or_else(|| self.desk.issuing.saves.get(&plan).cloned())?;
-        self.have_been_covered(&saves.overrides, saves.last_deploy()).then_some(saves)
+        self.have_been_covered(&saves.overrides, saves.content.rewired()).then_some(saves)
     }
 
     /// Whether this leader's controller has manifests of its plan with this number.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use poletop_plan::manifest::{Manifest, SealedManifest};
 use poletop_plan::schedule::{Edition, SealedBundle};
-use poletop_plan::{Revision, SealedSlice, SiteId};
+use poletop_plan::{SealedSlice, SiteId};
 use rayon::prelude::*;
 
 use crate::ledger::{Content, Ledger, Numbering, Overrides, Schedules, changed_keys};
@@ -33,10 +33,6 @@ impl Saves {
         let Ledger { content, overrides, schedules, numbering, .. } = ledger;
         let (content, overrides, schedules) = (content.clone(), overrides.clone(), schedules.clone());
         Saves { content, overrides, schedules, edition: ledger.edition(), numbering: *numbering }
-    }
-
-    pub fn last_deploy(&self) -> Revision {
-        self.content.deploys.last().map_or(Revision(0), |deploy| deploy.revision)
     }
 }
 

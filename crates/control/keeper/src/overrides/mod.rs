@@ -34,7 +34,7 @@ use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
 
 use self::spreading::Spreading;
-use crate::ledger::{Ledger, OverrideStep, Step};
+use crate::ledger::{OverrideStep, Step};
 use crate::{Keeper, Request, Ticket};
 
 #[derive(Default)]
@@ -57,10 +57,6 @@ pub struct OverrideDesk {
     first_sent: lifting::FirstSent,
     unsaved: unsaved::UnsavedStops,
     assurance: assurance::Assurance,
-}
-
-pub(crate) fn last_deploy(ledger: &Ledger) -> Revision {
-    ledger.content.rewired()
 }
 
 impl Keeper {
@@ -90,7 +86,7 @@ impl Keeper {
 
     /// Call it only while no job has been promised the next revision. The first is left for the first deploy, or a restore.
     pub(crate) fn number_overrides(&mut self) -> bool {
-        let is_due = self.ahead().overrides.has_unnumbered_lines() && last_deploy(self.ahead()) > Revision(0);
+        let is_due = self.ahead().overrides.has_unnumbered_lines() && self.ahead().content.rewired() > Revision(0);
         is_due && self.log_override(Vec::new(), OverrideStep::Number)
     }
 

@@ -7,7 +7,6 @@ use poletop_plan::Revision;
 use poletop_plan::overrides::{Piece, Reach};
 
 use super::covering::{CoverJob, Covered, Wanted};
-use super::last_deploy;
 use crate::ledger::{OverrideStep, Pieces, SavedOverride, terms_of};
 use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 
@@ -102,7 +101,9 @@ impl Keeper {
                 }
                 Err(reason) => self.refuse((ticket, request), reason),
             },
-            _ => self.log_new(ticket, &request, [self.piece_of_a_stop(&request)].into(), last_deploy(self.ledger())),
+            _ => {
+                self.log_new(ticket, &request, [self.piece_of_a_stop(&request)].into(), self.ledger().content.rewired())
+            }
         }
         true
     }
@@ -145,7 +146,7 @@ impl Keeper {
                 shelve: shelve.clone(),
             }
         };
-        let (ahead, as_of) = (self.ahead(), last_deploy(self.ahead()));
+        let (ahead, as_of) = (self.ahead(), self.ahead().content.rewired());
         let outdated = ahead.overrides.in_force.iter().filter(|(_, saved)| saved.may_lack_devices_of(as_of));
         let outdated = Vec::from_iter(outdated.map(|(&subject, saved)| (subject, saved.clone())));
         if batch.is_empty() && (outdated.is_empty() || self.overrides.unreadable == Some(as_of)) {
@@ -160,7 +161,7 @@ impl Keeper {
     pub(super) fn finish_covering(&mut self) -> bool {
         let Some(Covered { as_of, new, gained }) = self.overrides.covered.take() else { return false };
         // If this keeper has been out of office meanwhile, that deploy may never have been saved.
-        let is_void = !self.is_in_office() || as_of > last_deploy(self.ahead());
+        let is_void = !self.is_in_office() || as_of > self.ahead().content.rewired();
         self.overrides.unreadable = gained.is_none().then_some(as_of);
         if gained.is_none() && self.ahead().overrides.in_force.values().any(|it| it.may_lack_devices_of(as_of)) {
             self.alarm_once(UNREADABLE.to_owned());

@@ -9,7 +9,7 @@ use poletop_plan::overrides::Piece;
 use poletop_plan::permit::ForGateways;
 use poletop_plan::{NodeId, Revision};
 
-use super::{Names, last_deploy};
+use super::Names;
 use crate::ledger::Overrides;
 use crate::{Action, Keeper, TICK};
 
@@ -87,7 +87,7 @@ impl Keeper {
     pub(crate) fn overrides_are_current(&self) -> bool {
         let (spreading, ledger) = (&self.overrides.spreading, self.ledger());
         !spreading.is_outdated
-            && spreading.deploy == last_deploy(ledger)
+            && spreading.deploy == ledger.content.rewired()
             && Arc::ptr_eq(&spreading.names.followed, &ledger.overrides)
     }
 
@@ -130,7 +130,7 @@ impl Keeper {
     /// A disk may be old, so nothing is taken from the ledger before this keeper has caught up.
     pub(super) fn spread_overrides(&mut self) {
         let (ledger, generation, followed) = (self.ledger(), self.generation(), &self.overrides.spreading);
-        let (overrides, deploy) = (ledger.overrides.clone(), last_deploy(ledger));
+        let (overrides, deploy) = (ledger.overrides.clone(), ledger.content.rewired());
         let is_followed = Arc::ptr_eq(&followed.names.followed, &overrides)
             && (followed.generation, followed.deploy) == (generation, deploy);
         if self.outside.is_none() && !is_followed {
