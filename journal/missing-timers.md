@@ -82,3 +82,8 @@ All are devices with no reading of a timer.
 | The timers of the gateway's `states.rs` | They are declared `afresh`, which is the meaning that they were written for. `blind_timers.rs` and the story `a_restart_lifts_the_cut_of_an_ended_timer` test the new one. |
 | `the_past_reaches_back_though_sensors_change_as_often_as_they_may` | It draws 12 more changes, to fill the longer past. |
 | The keeper's `large.rs` | A second permit differs from the first in `is_first` too. |
+
+## A flaw in the judge
+
+`convergence` took the row that bounds a fail-safe from any gateway that still ran a plan with the timer. After a move that can be the old gateway, which writes nothing.
+It then demanded a cut that the new gateway cannot know of, and `no_fault_takes_an_end_back_…` failed. It now takes the row of the device's own gateway. The test is unchanged.

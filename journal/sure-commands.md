@@ -65,3 +65,14 @@ That second check is gone, as nothing is left for it to excuse. Nothing judged a
 | Three stories of repeats behind `optional` sensors | They count only writes with `"new": true`. A socket's client is now told of the same value after such a gap, as one that may be in force. |
 
 `second-numbered` is a new case. Seeds from 90,000,000 draw `afresh`, timers in outputs' own rules, and numbers.
+
+## The first 200 of those seeds
+
+Of seeds 90,000,000 to 90,000,199, seven failed, all by `convergence`. None repeated or swallowed a command. They are not mended.
+
+| seeds | what failed | what is known |
+| --- | --- | --- |
+| 90000019, 90000035, 90000143, 90000193 | `pulses.rules` on lossy links: a timer's command is fail-safe for up to 2.6 s too long. | Three were played again with a leased output, and no timer, state or `hold`. Two of them were late all the same, and 90000143 was not. |
+| 90000011 | A leased output relapses on harsh links. | Not looked into. |
+| 90000028 | A value comes 0.2 s late after a controller's restart. | Its device lapsed as another host took over. |
+| 90000166 | The record has no write of `order` at the inverter `i1`, even under the first revision, where it is leased. | A later edition has `order` at the battery `i1`, and the record goes by name and id alone. It passes when the battery has another id. |

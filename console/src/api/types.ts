@@ -174,6 +174,7 @@ export type Missing = {
   gateway: string;
   gateway_silent: boolean;
   is_scheduled: boolean;
+  is_timer: boolean;
 };
 export type Reason =
   | { kind: "rule"; winner: Candidate; others: Candidate[] }

@@ -169,14 +169,16 @@ function Because({ account: { reason, state, setpoint } }: { account: Account })
     case "fault":
       return <Verdict rule={reason.rule} variables={reason.variables} verdict={`failed: ${reason.fault}`} />;
     case "missing_reading": {
-      const { input, device, site, site_silent, gateway, gateway_silent, is_scheduled } = reason.missing;
+      const { input, device, site, site_silent, gateway, gateway_silent, is_scheduled, is_timer } = reason.missing;
       const where = site_silent
         ? `Nothing came from its site, ${site}.`
         : gateway_silent
           ? `Its site, ${site}, does not hear its gateway, ${gateway}.`
           : is_scheduled
             ? `Its gateway, ${gateway}, has no row of that schedule for now, or does not trust its clock.`
-            : `Its site, ${site}, does not hear the device.`;
+            : is_timer
+              ? "That timer lost sight of its atom, and is missing until a dip or its whole time."
+              : `Its site, ${site}, does not hear the device.`;
       return <p>{`It could depend on ${input}(${device}), which has no fresh reading. ${where}`}</p>;
     }
     case "no_candidate":

@@ -29,7 +29,7 @@ pub fn with_cause<'a>(record: &'a Record, history: History<'a>) -> impl Iterator
 }
 
 /// One for each table that has a device with this id.
-fn gateways_of(Saved { grid, .. }: &Saved, device: &str) -> Vec<String> {
+pub fn gateways_of(Saved { grid, .. }: &Saved, device: &str) -> Vec<String> {
     let tables = grid.sheets.keys().filter(|table| grid.find(table, "id", device).is_some());
     tables.map(|table| Gateways::of_device(grid, table, device)).collect()
 }

@@ -229,6 +229,7 @@ impl Cut {
                             gateway,
                             gateway_silent,
                             is_scheduled,
+                            is_timer: id.is_some_and(|id| program.relations[id].is_timer()),
                         });
                         continue;
                     };

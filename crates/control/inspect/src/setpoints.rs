@@ -16,6 +16,8 @@ use crate::world::{Atlas, Gateway, Output, Port, SiteIndex};
 #[derive(Clone, Copy)]
 pub struct Standing {
     pub value: Option<f64>,
+    /// Of the command that the rules now give a numbered output.
+    pub number: Option<Number>,
     pub source: Source,
     pub version: u64,
     pub revision: u64,
@@ -31,7 +33,7 @@ impl Standing {
 
 impl From<Setpoint> for Standing {
     fn from(Setpoint { value, source, version, revision }: Setpoint) -> Standing {
-        Standing { value: Some(value), source, version, revision, is_reported: false }
+        Standing { value: Some(value), number: None, source, version, revision, is_reported: false }
     }
 }
 
@@ -72,7 +74,8 @@ impl Output {
         let known = self.kind.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
         let failsafe = known.map(|failsafe| bounds.bound(failsafe).to_f64());
         let (revision, is_reported) = (self.revision.0, reported.is_some());
-        let mut standing = Standing { value: failsafe, source: Source::Presumed, version: 0, revision, is_reported };
+        let mut standing =
+            Standing { value: failsafe, number: None, source: Source::Presumed, version: 0, revision, is_reported };
         let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
             return (!self.is_state()).then_some(standing);
         };
@@ -84,7 +87,10 @@ impl Output {
                 report::Source::Lapse => Source::Lapsed,
             };
             let (value, version, revision) = (Some(written.value.to_f64()), written.version, written.revision.0);
-            standing = Standing { value, source, version, revision, is_reported };
+            standing = Standing { value, source, version, revision, ..standing };
+        }
+        if let Some(&Command::Numbered(_, number)) = obeyed.as_ref().map(|obeyed| &obeyed.command) {
+            standing.number = Some(number);
         }
         // Such an output keeps its last value whatever happens, so only the last command tells how it is doing.
         if matches!(self.kind, OutputKind::Hold { .. }) {

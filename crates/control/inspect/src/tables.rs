@@ -108,7 +108,7 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
         .flat_map(|site| picture.setpoints(site));
     let in_force: FxHashMap<_, _> =
         all.filter(|(port, _)| *port.0 == output.name).map(|(port, it)| (&port.1, it)).collect();
-    let row = |device: &Device| Some(setpoint_row(device.id, *in_force.get(device.id)?));
+    let row = |device: &Device| Some(setpoint_row(device.id, *in_force.get(device.id)?, output.is_numbered()));
     let rows = devices.iter().filter(|device| device.relation == id).filter_map(row).collect();
     Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }
 }
@@ -127,15 +127,17 @@ pub fn dropped_table(
     let unsure = wanted.iter().filter(|(_, standing)| !standing.is_reported || standing.value.is_none());
     let doubtful = unsure.map(|((_, device), _)| vec![Some(Cell::Text(device.to_string()))]).collect();
     let shown = |it: Standing| Standing { value: it.value.filter(|_| it.is_reported || shows_doubts), ..it };
-    let rows = wanted.into_iter().map(|((_, device), standing)| setpoint_row(device, shown(standing))).collect();
+    let is_numbered = output.columns.len() > 2;
+    let rows = wanted.into_iter().map(|((_, device), it)| setpoint_row(device, shown(it), is_numbered)).collect();
     let columns = [&output.columns[..], &["source".to_owned()]].concat();
     (Table { name: output.name.clone(), columns, rows }, doubtful)
 }
 
 /// A value that is not known is an empty text.
-fn setpoint_row(device: &str, Standing { value, source, .. }: Standing) -> Vec<Cell> {
-    let value = value.map_or(Cell::Text(String::new()), Cell::Number);
-    vec![Cell::Text(device.to_owned()), value, Cell::Text(source.to_string())]
+fn setpoint_row(device: &str, Standing { value, number, source, .. }: Standing, is_numbered: bool) -> Vec<Cell> {
+    let values = [value].into_iter().chain(is_numbered.then(|| number.map(Number::to_f64)));
+    let values = values.map(|value| value.map_or(Cell::Text(String::new()), Cell::Number));
+    [Cell::Text(device.to_owned())].into_iter().chain(values).chain([Cell::Text(source.to_string())]).collect()
 }
 
 impl From<Number> for Cell {

@@ -193,11 +193,13 @@ fn reading(Reading { input, device, site, values: named, age_ms }: &Reading) -> 
     vec![format!("{input} of {device}"), values(named), format!("{age_ms} ms"), format!("at {site}")]
 }
 
-fn missing(Missing { input, device, site, site_silent, gateway, gateway_silent, is_scheduled }: &Missing) -> String {
+fn missing(missing: &Missing) -> String {
+    let Missing { input, device, site, site_silent, gateway, gateway_silent, is_scheduled, is_timer } = missing;
     let cause = match (site_silent, gateway_silent) {
         (true, _) => format!("whose whole site is silent: {site}"),
         (_, true) => format!("whose gateway {gateway} is silent, at {site}"),
         _ if *is_scheduled => format!("whose gateway {gateway} has no row for now, or does not trust its clock"),
+        _ if *is_timer => "a timer that lost sight of its atom, and is missing until a dip or its whole time".into(),
         _ => format!("which sends no such reading to its site, {site}"),
     };
     format!("{input} of {device}, {cause}")

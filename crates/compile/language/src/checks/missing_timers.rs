@@ -96,7 +96,7 @@ impl Checker<'_> {
                 let winner = if take == Take::Min { Aggregate::Min } else { Aggregate::Max };
                 copy.terms[1] = HeadTerm::Aggregate(winner, rule.terms[1].expr().clone());
             }
-            self.add_implied(copy, "to weigh a missing timer against");
+            self.add_implied(copy, "copied, to tell whether a missing timer matters");
         }
         given
     }
@@ -110,7 +110,9 @@ impl Checker<'_> {
         fault.negated.push(Atom { terms: vec![timer.terms[0].clone(), Term::Any], ..timer.clone() });
         let [one, zero] = [Number::ONE, Number::ZERO].map(|it| Box::new(Expr::number(it)));
         fault.terms[1] = HeadTerm::Expr(Expr::Binary(Binary::Divide, one, zero));
-        let Some(given) = given else { return self.add_implied(fault, "if its timer is missing") };
+        let Some(given) = given else {
+            return self.add_implied(fault, "fails safe if its timer is missing and could matter");
+        };
 
         // A candidate is weighed only against those of its own kind, and a `next` beats any `rate`.
         let (device, verb) = match self.program.relations[rule.head].has_setpoints() {
@@ -137,10 +139,10 @@ impl Checker<'_> {
             differs.atoms.push(read((first..differs.variables.len()).map(Term::Variable).collect(), &verb));
             let (left, right) = (value.expr().clone(), Expr::Variable(first + column));
             differs.comparisons.push(Comparison { left, op, right, span: timer.span });
-            self.add_implied(differs, "if its timer is missing");
+            self.add_implied(differs, "fails safe if its timer is missing and could matter");
         }
         fault.negated.push(read(any, &verb));
-        self.add_implied(fault, "if its timer is missing");
+        self.add_implied(fault, "fails safe if its timer is missing and could matter");
     }
 
     fn take_of(&self, output: RelationId) -> Option<Take> {

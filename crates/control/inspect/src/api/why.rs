@@ -231,6 +231,9 @@ pub struct Missing {
     /// The input is a schedule. If its gateway was heard, that had no row for the time, or did not trust its clock.
     #[serde(default)]
     pub is_scheduled: bool,
+    /// The input is the timer of a `for`. If its gateway was heard, a fault has hidden whether its atom held all along.
+    #[serde(default)]
+    pub is_timer: bool,
 }
 
 /// As in JSON.

@@ -49,6 +49,9 @@ def story(poletop: str):
         sleep(4)
         if not until(lambda: sent() == [2, 1], 10):
             yield f"after the number {number}, the two registers had had {sent()} commands"
+    shown = cluster.run("watch close --once").said
+    if ["w", "1", "2", "rule"] not in [line.split() for line in shown.splitlines()]:
+        yield f"`watch` did not show the number: {shown}"
     for ready in (0, 1):
         switch.registers[2] = ready
         sleep(2)
