@@ -91,6 +91,13 @@ It found two holes in the design. A start with an old assignment set a row early
 So a `next` before the first permit now waits until the hosts have been read, and is not obeyed if the row is from a later revision.
 And if the keepers had no copy at a release, nothing put the new gateway's early jump ahead of the old one's permit. The rule about moves had looked only at whether the nearer row lacked a permit.
 
+## What went wrong on the way
+
+- A state that an assignment drops is still saved while an older plan serves, in case its device is leaving. We dated that row just before the assignment, which can be after a drop that the gateway skipped. So the void row came back. It has the revision of the last assignment that had it.
+- The gaps between repeats of a patch doubled without regard to whether the host was heard. After a cut of 9 s a jump waited several seconds more.
+- Splitting `permits.rs` turned up an older bug. A start looked for its assignment after that had been taken off its copy of the disk, so every disk that had had a permit passed for an idle one, and ignored what its hosts remembered.
+  A disk from before a device came then wrote no fail-safe to it until a leader answered. The plain mend would have had a sound disk that has let go of a device believe two hosts that missed that. So a remit counts only if it is later than the disk's assignment.
+
 ## What no design can cure
 
 With three faults the model fails, always with a disk that is put back. No leader is in reach in either of these runs until the last start.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::permit::{Permit, Terms};
-use poletop_plan::{Assignment, DeviceName, OutputKind, Revision, StateKind};
+use poletop_plan::{Assignment, DeviceName, OutputKind, Revision, SealedAssignment, StateKind};
 use poletop_protocol::message::Remit;
 use poletop_protocol::timing::LEASE;
 
@@ -23,8 +23,10 @@ pub struct Rights {
     /// `None` once the silence is over.
     silent_until: Option<Instant>,
     stage: Stage,
-    /// Whether its last start was left with no work. Any plan or remit that a host has of it may be from before that.
-    was_idle: bool,
+    /// Whether the disk has had a permit.
+    had_a_permit: bool,
+    /// Only a remit of a later revision can know better than the disk. None can if the last start was left with no work.
+    disk_knows_to: Revision,
     /// Each device that the latest permit names, and the revision of the permit that gave it.
     devices: BTreeMap<DeviceName, Revision>,
     /// Those that have come since the gateway was under way. Its last start can have left no setpoint at them.
@@ -51,10 +53,13 @@ enum Stage {
 
 impl Rights {
     pub fn new(now: Instant, saved: &Saved) -> Rights {
+        let had_a_permit = saved.number > 0;
+        let assigned = saved.assignment.as_ref().and_then(SealedAssignment::revision);
         Rights {
             silent_until: Some(now + SILENCE),
             stage: Stage::Starting,
-            was_idle: saved.shows_no_work(),
+            had_a_permit,
+            disk_knows_to: if had_a_permit { assigned.unwrap_or(Revision(u64::MAX)) } else { Revision(0) },
             devices: BTreeMap::new(),
             gained: BTreeSet::new(),
             lacks_a_device: false,
@@ -68,7 +73,7 @@ impl Rights {
     pub fn follow(&mut self, Permit { revision, terms, .. }: &Permit, saved: &Saved) {
         let since = |device| self.devices.get(device).map_or(*revision, |since| *since.min(revision));
         self.devices = terms.devices.iter().map(|device| (device.clone(), since(device))).collect();
-        let knows_what_it_had = self.stage != Stage::Starting || self.was_idle;
+        let knows_what_it_had = self.stage != Stage::Starting || self.had_a_permit;
         let is_gained = |it: &&DeviceName| self.gained.contains(it) || knows_what_it_had && !saved.devices.contains(it);
         self.gained = terms.devices.iter().filter(is_gained).cloned().collect();
         self.stage = Stage::Permitted;
@@ -84,7 +89,7 @@ impl Rights {
 
     /// It matters only until this start has a permit.
     pub fn note_remembered(&mut self, remit: Option<Remit>) {
-        let remit = remit.filter(|_| self.stage != Stage::Permitted && !self.was_idle);
+        let remit = remit.filter(|it| self.stage != Stage::Permitted && it.revision > self.disk_knows_to);
         self.has_news |= std::mem::replace(&mut self.remembered, remit) != remit;
     }
 
