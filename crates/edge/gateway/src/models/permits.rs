@@ -267,7 +267,8 @@ impl Story {
                 Action::Write(write) if write.source == Source::Lapse && !write.is_unnumbered() => {
                     state.gateways[at].with_driver = Some(write);
                 }
-                Action::Write(write) => state.actuate(at, &write),
+                // The device shows a running lease, so a driver withholds none of these.
+                Action::Write(write) | Action::EndLease { write, .. } => state.actuate(at, &write),
                 Action::LetGo(_) => state.gateways[at].is_letting_go = true,
                 _ => {}
             }
