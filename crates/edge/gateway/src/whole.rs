@@ -2,8 +2,8 @@
 //!
 //! Rules may do without optional readings, and so give other values once a gateway has been given up. But some are missing though a host
 //! hears them, or are behind a site that an older plan or another host still reaches. While any are, a [partial](Frame::partial)
-//! command can only confirm the last *whole* one, and any other counts as a fail-safe. So it is if it rests on a [state](poletop_protocol::Strays)
-//! that has done without sites which its own answer reaches.
+//! command can only confirm the last *whole* one, or tighten a leased output that has a `take`. Any other counts as a fail-safe. One that rests
+//! on a [state](poletop_protocol::Strays) which has done without sites that its own answer reaches can only confirm.
 
 use poletop_plan::{Command, Revision};
 use poletop_protocol::timing::LEASE;
@@ -62,6 +62,16 @@ impl Reach {
     }
 }
 
+/// How a command compares with what its output has, by that output's `take`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Tightness {
+    /// So is any command to an output that has no `take`, is declared `hold`, or is a state.
+    Looser,
+    WithinItsClaim,
+    /// And within its claim too.
+    WithinItsFailsafe,
+}
+
 /// One plan's last whole command to one output.
 #[derive(Clone)]
 pub struct Whole {
@@ -84,20 +94,33 @@ impl Whole {
         &mut self,
         answer: &Frame,
         output: usize,
-        command: Command,
+        (command, tightness): (Command, Tightness),
         lacks_a_living_site: bool,
         now: Instant,
     ) -> (Command, bool) {
         let missing = if answer.partial.has(output) { answer.missing } else { 0 };
         if missing > 0 && (answer.lacks_the_living || lacks_a_living_site) {
-            let is_harmless = command == self.command && missing > self.missing;
-            return (if is_harmless { command } else { Command::Failsafe }, false);
+            return (self.doubt(command, tightness, missing), false);
         }
         // A gateway that has just been given up may yet turn out to be alive.
         if missing <= self.missing || now - self.came >= LEASE {
             *self = Whole { command: command.clone(), missing, came: now };
         }
         (command, true)
+    }
+
+    fn doubt(&mut self, command: Command, tightness: Tightness, missing: u32) -> Command {
+        // Otherwise this plan has never heard them, or doing without them may be what lifted a cut.
+        let had_them = self.came > Instant::LONG_AGO && missing > self.missing;
+        if had_them && command == self.command {
+            return command;
+        }
+        if tightness == Tightness::WithinItsFailsafe || had_them && tightness == Tightness::WithinItsClaim {
+            // To go back to that would now be to loosen.
+            self.command = Command::Failsafe;
+            return command;
+        }
+        Command::Failsafe
     }
 }
 

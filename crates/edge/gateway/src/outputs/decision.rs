@@ -13,6 +13,7 @@ use super::claim::{self, Change, Claim};
 use super::returning::Standing;
 use super::{Outputs, Port, Right};
 use crate::trail::{Route, Step};
+use crate::whole::Tightness;
 use crate::{Instant, Source};
 
 /// An output with no lease is not given one so short that it would lapse before the next answer.
@@ -128,6 +129,21 @@ impl Port {
     pub fn is_changed_by(&self, kind: &OutputKind, command: &Command, now: Instant) -> bool {
         let has_lapsed = kind.failsafe().is_some() && self.basis.expires <= now;
         has_lapsed || self.obeyed.as_ref().is_none_or(|last| last.command != *command)
+    }
+
+    /// Of a command under this revision. Overrides do not count, since they may be lifted.
+    pub fn tightness(&self, (revision, kind): (Revision, &OutputKind), command: &Command, now: Instant) -> Tightness {
+        let failsafe = self.scheduled.failsafe(revision, kind.failsafe());
+        let (Some(take), Some(failsafe), &Command::Set(value)) = (kind.take(), failsafe, command) else {
+            return Tightness::Looser;
+        };
+        if take.prefers(self.claim.as_ref().map_or(failsafe, |claim| claim.value_at(now)), value) {
+            Tightness::Looser
+        } else if take.prefers(value, failsafe) {
+            Tightness::WithinItsFailsafe
+        } else {
+            Tightness::WithinItsClaim
+        }
     }
 
     /// Whether the answer lacks more gateways than the one in force.

@@ -20,4 +20,5 @@ mod rig;
 mod rollouts;
 mod sensors;
 mod states;
+mod tightening;
 mod write_only;
