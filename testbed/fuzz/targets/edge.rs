@@ -17,7 +17,7 @@ type Event = (u8, u8, Vec<i64>, Unaddressed);
 fn play(role: Role, mut bytes: &[u8]) {
     let (me, channel, mut now) = (NodeId(9), Channel { plan: PlanName(1), child: 1 }, Instant(0));
     let mut links = Links::new(now, me, 1, Box::new(Unsecured { me, is_gateway: false }));
-    let mut child = Child::new(channel, (0..3).map(NodeId).collect(), role);
+    let mut child = Child::new(channel, (0..3).map(NodeId).collect(), role, poletop_plan::Timing::USUAL);
     while let Ok(((wait, host, words, note), rest)) = postcard::take_from_bytes::<Event>(bytes) {
         (bytes, now) = (rest, now + Duration::from_millis(4 * u64::from(wait)));
         links.set_time(now, now);

@@ -1,43 +1,31 @@
-//! How long a plan's setpoints last. Every duration that follows from that is worked out here.
+//! How long a plan's setpoints last.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// The same for all the parts and duties of one plan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Every duration that follows from a lease is worked out from this. All the parts and duties of one plan have the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Timing {
-    /// The most that a setpoint may outlast its oldest reading, as operators are told it.
-    promised_ms: u32,
-}
-
-impl Default for Timing {
-    fn default() -> Timing {
-        Timing::USUAL
-    }
+    /// Beyond the usual promise, so that no plan can have less.
+    extra_ms: u32,
 }
 
 impl Timing {
-    pub const USUAL: Timing = Timing::promising(2_000);
-    /// No plan has a longer lease. What serves all plans at once, or must outlast a plan that may have been forgotten, goes by this.
+    /// No setpoint outlasts its oldest reading by more than 2 s.
+    pub const USUAL: Timing = Timing { extra_ms: 0 };
+    /// The compiler gives no plan a longer lease. What serves all plans at once, or must outlast one that may have been forgotten, goes by this.
     pub const LONGEST: Timing = Timing::USUAL;
+    const USUAL_MS: u32 = 2_000;
 
-    pub const fn promising(promised_ms: u32) -> Timing {
-        Timing { promised_ms }
-    }
-
-    pub const fn promised(self) -> Duration {
-        Duration::from_millis(self.promised_ms as u64)
+    /// A promise of less than the usual counts as that.
+    pub const fn promising_ms(ms: u32) -> Timing {
+        Timing { extra_ms: ms.saturating_sub(Timing::USUAL_MS) }
     }
 
     /// A setpoint's life from its oldest reading: what is promised, less the quarter of a percent that a slow clock could add.
     pub const fn lease(self) -> Duration {
-        Duration::from_millis((self.promised_ms - self.promised_ms / 400) as u64)
-    }
-
-    /// A timer loses sight of its atom once no answer has shown that to hold on readings that are younger than this. A lease that
-    /// lapses for a moment, as on poor links, must not keep a long timer from ever ending.
-    pub const fn unwatched(self) -> Duration {
-        self.lease().saturating_add(Duration::from_secs(1))
+        let promised_ms = Timing::USUAL_MS as u64 + self.extra_ms as u64;
+        Duration::from_millis(promised_ms - promised_ms / 400)
     }
 }

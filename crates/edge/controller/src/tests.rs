@@ -18,7 +18,7 @@ use poletop_protocol::host::{Mirror, Mirrored};
 use poletop_protocol::link::{Event, Route, Unsecured};
 use poletop_protocol::message::{Channel, CheckIn, Message, Note, SliceTalk, encode};
 use poletop_protocol::report::{OutputReports, Query, Report};
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::{PATIENCE, TICK};
 
 use super::*;
 use crate::inspect::{Letter, Question};
@@ -255,7 +255,7 @@ fn any_host_serves_a_child_that_turns_to_it_and_only_for_as_long_as_it_does() {
         let mut victim = Victim::new(false, rank);
         assert!(victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, UP()));
         assert_eq!(victim.controller.counters().failovers, rank as u64);
-        victim.wait(LEASE);
+        victim.wait(PATIENCE);
         assert_eq!(victim.controller.counters().parts_awake, 0);
     }
 }
@@ -363,7 +363,7 @@ fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
     let forged = std::thread::scope(|scope| with_a_deep_stack.spawn_scoped(scope, forge).unwrap().join().unwrap());
     victim.controller = start(victim.controller.out.me, forged);
     victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, UP());
-    victim.wait(LEASE);
+    victim.wait(PATIENCE);
     victim.receive(sealed(&later));
     assert_eq!(victim.hosted().label.revision, Revision(10));
 }
@@ -893,7 +893,7 @@ fn a_gateway_that_was_hung_up_on_is_told_of_a_change_as_soon_as_it_is_back() {
     let mut newer = victim.slice.clone();
     newer.label.revision = Revision(2);
     victim.receive(sealed(&newer));
-    victim.wait(LEASE);
+    victim.wait(PATIENCE);
 
     // The rig has no second key, so the floor goes instead.
     victim.controller.out.links.raise_floors(&Floors::default());

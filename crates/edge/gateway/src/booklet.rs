@@ -10,11 +10,11 @@ use poletop_plan::permit::Permit;
 use poletop_plan::schedule::{Booklet, Edition, Mark, ScheduleTalk, SealedBooklet};
 use poletop_plan::{KeyId, NodeId};
 use poletop_protocol::Message;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::{LONGEST_LEASE, PATIENCE};
 
 use crate::outside::Outside;
-use crate::overrides::PATIENCE;
 use crate::provenance::Rows;
+use crate::saves::LONGEST_DELIVERY;
 use crate::timetables::Currency;
 use crate::{Gateway, Instant};
 
@@ -90,7 +90,7 @@ impl Fetching {
 
     /// The least that an answer lasts if it rests on the present rows.
     pub fn fresh_from(&self) -> Instant {
-        if self.is_needed { self.since + LEASE } else { Instant::LONG_AGO }
+        if self.is_needed { self.since + LONGEST_LEASE } else { Instant::LONG_AGO }
     }
 
     /// No booklet is cut for a gateway that has no work.
@@ -121,7 +121,7 @@ impl Fetching {
 
     /// A host's word has no seal, so it counts only while it is repeated.
     fn lacks_what_is_owed(&self, out: &mut Outside) -> bool {
-        self.owed.is_some_and(|(mark, at)| self.lacks(mark) && !out.has_come(at + LEASE))
+        self.owed.is_some_and(|(mark, at)| self.lacks(mark) && !out.has_come(at + PATIENCE))
     }
 
     fn note_owed(&mut self, mark: Mark, out: &mut Outside) {
@@ -217,7 +217,7 @@ impl Gateway {
         let (question, (replied, vouched)) =
             (*latest.question.get_or_insert_with(|| clearance.question()), clearance.vouched);
         if replied < question {
-            clearance.has_met(question, latest.from, self.out.now + LEASE);
+            clearance.has_met(question, latest.from, self.out.now + PATIENCE);
         } else if let Some(lost) = self.booklet.early.pop_if(|_| vouched <= newest.version()) {
             self.take_booklet(lost);
             self.overrides.note_a_part();
@@ -269,8 +269,8 @@ impl Gateway {
         leaves.iter_mut().rev().for_each(|leaf| leaf.follow_schedules(devices, out));
         let must_wait = lacks_rows || booklet.named.is_none();
         devices.outputs.saves.earliest_first_lease =
-            booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LEASE });
+            booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LONGEST_LEASE });
         out.awaits_the_leader |= booklet.is_needed
-            && booklet.named.is_none_or(|(_, at)| booklet.lacks_what_is_named() && out.has_come(at + PATIENCE));
+            && booklet.named.is_none_or(|(_, at)| booklet.lacks_what_is_named() && out.has_come(at + LONGEST_DELIVERY));
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use poletop_plan::manifest::{Summary, Version};
 use poletop_plan::{Assignment, Contact, NodeId, SiteId};
 use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions, Rows};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::LONGEST_LEASE;
 
 use crate::Instant;
 use crate::outputs::Grant;
@@ -125,7 +125,7 @@ impl Clearance {
             self.go_on_asking(host, until);
         }
         // Else a stream of saves could keep it waiting for ever.
-        wait.settled.is_some_and(|at| at + LEASE <= expires) || since + ISLAND <= now
+        wait.settled.is_some_and(|at| at + LONGEST_LEASE <= expires) || since + ISLAND <= now
     }
 
     fn go_on_asking(&mut self, host: NodeId, until: Instant) {

@@ -17,7 +17,7 @@ use poletop_protocol::history::{
 };
 use poletop_protocol::leaf::Values;
 use poletop_protocol::message::encode;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use crate::Instant;
 use crate::backlog::{Backlog, first_few};
@@ -201,7 +201,7 @@ impl History {
     /// Notes what has been in force since the last call, so it must come before anything changes that.
     pub fn advance(&mut self, now: Instant, assigned: Revision, devices: &mut Devices, inspection: &Inspection) {
         // A gateway that was paused for longer cannot say what its equipment did.
-        let watched = (now - self.tallied).min(LEASE);
+        let watched = (now - self.tallied).min(PATIENCE);
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
         for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
             let Some((written, control)) = port.control(self.tallied) else { continue };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::Piece;
 use poletop_plan::{NodeId, Revision};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use crate::Instant;
 use crate::clearance::OthersRows;
@@ -33,7 +33,7 @@ impl Lifted {
         let sharing = self.bounded(outputs).filter(|port| port.shares_rows && now < port.basis.expires);
         let Some(expires) = sharing.map(|port| port.basis.expires).min() else { return true };
         let (question, wait) = self.others.get_or_insert_with(|| (outputs.clearance.question(), OthersRows::default()));
-        outputs.clearance.has_their_rows((*question, wait), expires, (host, now + LEASE), now)
+        outputs.clearance.has_their_rows((*question, wait), expires, (host, now + PATIENCE), now)
     }
 
     /// Whether it holds down any value that is not of the manifest in force, as far as this gateway's own parts go.

@@ -23,12 +23,11 @@ use crate::clearance::ISLAND;
 use crate::holdings::{Effect, Holdings, Parts};
 use crate::lifts::Lifted;
 use crate::outputs::Port;
+use crate::saves::LONGEST_DELIVERY;
 use crate::{Gateway, Instant, Saved};
 
 /// In one request.
 const MOST_NAMED: usize = 256;
-/// What a permit names and has not come after this long may have been replaced since, so another permit is asked for.
-pub const PATIENCE: Duration = Duration::from_secs(3);
 
 pub struct Overrides {
     directives: Directives,
@@ -437,6 +436,6 @@ impl Gateway {
         let Gateway { overrides, out, .. } = self;
         let due = overrides.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
-        out.awaits_the_leader |= overrides.unmet.is_some_and(|(_, since)| out.has_come(since + PATIENCE));
+        out.awaits_the_leader |= overrides.unmet.is_some_and(|(_, since)| out.has_come(since + LONGEST_DELIVERY));
     }
 }

@@ -1,10 +1,15 @@
 //! How current the gateway's copy of the saved changes is, and what must wait until it is.
 
+use std::time::Duration;
+
 use poletop_plan::Revision;
 use poletop_protocol::Reason;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use crate::Instant;
+
+/// What a permit names and has not come after this long may have been replaced since, so another permit is asked for.
+pub const LONGEST_DELIVERY: Duration = Duration::from_secs(3);
 
 /// All that the decision to write knows of plans, overrides and schedules that may be on their way.
 #[derive(Clone, Copy, Debug, Default)]
@@ -35,7 +40,7 @@ impl Saves {
 
     /// What keeps an output from entering service, on an answer of its newest plan or of an older.
     pub fn bars_entry(&self, is_the_newest: bool, now: Instant) -> Option<Reason> {
-        if self.outdated.is_some_and(|(at, has_come)| now < at + LEASE && !(has_come && is_the_newest)) {
+        if self.outdated.is_some_and(|(at, has_come)| now < at + PATIENCE && !(has_come && is_the_newest)) {
             Some(Reason::NewerPlan)
         } else {
             self.doubts_its_permit.then_some(Reason::PermitInDoubt)

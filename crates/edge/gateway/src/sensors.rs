@@ -12,7 +12,7 @@ use poletop_plan::{DeviceName, Input, Ranges};
 use poletop_protocol::history::{InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
-use poletop_protocol::timing::{LEASE, READING_LIFE, SLOW_READING_LIFE, reading_life};
+use poletop_protocol::timing::{PATIENCE, READING_LIFE, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
@@ -222,7 +222,7 @@ impl Sensors {
         let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
         sensor.tally.add(taken, expired <= taken, &sensor.columns, values);
         // Samples that have waited through a pause leave no gap, unless the gateway has run and found one.
-        let was_missed = expired.max(sensor.awaited_until) <= now || taken - sensor.sampled >= LEASE;
+        let was_missed = expired.max(sensor.awaited_until) <= now || taken - sensor.sampled >= PATIENCE;
         if expired < arrived && was_missed {
             sensor.recent.note(expired.max(sensor.arrived), &sensor.columns, None);
         }

@@ -19,7 +19,7 @@ use poletop_number::Number;
 use poletop_plan::permit::{Later, Permit, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT};
 use poletop_plan::write::{Delivery, Earlier, Sending};
 use poletop_plan::{DeviceName, NodeId};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use crate::outputs::Right;
 use crate::outside::Outside;
@@ -255,7 +255,7 @@ impl Witness {
 
     /// A running gateway needs no keeper, so the disk will do if they are lost just as the output enters service.
     fn is_recorded(&self, name: &OutputName, own: &SentCommand, edition: u64, out: &mut Outside) -> bool {
-        let mut has_waited = || self.opened.get(name).is_none_or(|&opened| out.has_come(opened + LEASE));
+        let mut has_waited = || self.opened.get(name).is_none_or(|&opened| out.has_come(opened + PATIENCE));
         self.theirs(name).is_some_and(|theirs| theirs.stamp >= own.stamp)
             || (has_waited() || self.is_open_with_the_keepers(name, out)) && out.disk.has_synced(edition)
     }

@@ -9,8 +9,8 @@ use poletop_plan::{DeviceName, Input};
 use poletop_protocol::leaf::Values;
 
 use crate::outside::Outside;
-use crate::overrides::PATIENCE;
 use crate::recent::{Recent, Stay};
+use crate::saves::LONGEST_DELIVERY;
 use crate::{Calendar, Instant};
 
 type Key = (DeviceName, Arc<str>);
@@ -73,7 +73,7 @@ impl Timetables {
             Currency::Behind => Instant::NEVER,
             Currency::NoneSaved => started,
             Currency::Current if devices.all(|device| self.listed.contains(device) || permitted(device)) => started,
-            Currency::Current | Currency::Unknown => started + PATIENCE,
+            Currency::Current | Currency::Unknown => started + LONGEST_DELIVERY,
         }
     }
 

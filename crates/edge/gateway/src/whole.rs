@@ -5,8 +5,9 @@
 //! command can only confirm the last *whole* one, or tighten a leased output that has a `take`. Any other counts as a fail-safe. One that rests
 //! on a [state](poletop_protocol::Strays) which has done without sites that its own answer reaches can only confirm.
 
+use std::time::Duration;
+
 use poletop_plan::{Command, Revision};
-use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant};
 
 use crate::rollout::ROLLOUT;
@@ -50,9 +51,9 @@ impl Reach {
     /// Whether an older plan hears sites that this answer, which has been [heard](Reach::hear), does not. That plan may
     /// be late or lose them for a moment, so one that has never reached them doubts their death for a [`ROLLOUT`].
     /// Those that were lost before it came are thus given up by its deadline.
-    pub fn exceeds(&self, revision: Revision, answer: &Frame, now: Instant) -> bool {
+    pub fn exceeds(&self, revision: Revision, answer: &Frame, lease: Duration, now: Instant) -> bool {
         let mut fuller = self.0.iter().filter(|it| it.revision < revision && it.unreached < answer.unreached);
-        fuller.any(|it| it.left_for < revision && (now - it.oldest < LEASE || it.matched_by < revision))
+        fuller.any(|it| it.left_for < revision && (now - it.oldest < lease || it.matched_by < revision))
     }
 
     /// Whether the `old` plan has lately heard sites that no later one has, though the output is on `floor`. Only its answers show that those live.
@@ -79,14 +80,17 @@ pub struct Whole {
     /// How many gateways its answer lacked, or 0 if it could depend on none of them.
     missing: u32,
     came: Instant,
+    lease: Duration,
 }
 
 impl Whole {
-    pub const NONE: Whole = Whole { command: Command::Failsafe, missing: 0, came: Instant::LONG_AGO };
+    pub fn none(lease: Duration) -> Whole {
+        Whole { command: Command::Failsafe, missing: 0, came: Instant::LONG_AGO, lease }
+    }
 
     /// For a command that rests on such a state. When a site returns, the state hears of that well within a lease.
     pub fn confirm(&self, command: Command, now: Instant) -> Command {
-        if command == self.command && now - self.came < LEASE { command } else { Command::Failsafe }
+        if command == self.command && now - self.came < self.lease { command } else { Command::Failsafe }
     }
 
     /// What to make of the answer's command to this output, and whether that is whole. `lacks_a_living_site` is the word of an older plan or another host.
@@ -103,8 +107,8 @@ impl Whole {
             return (self.doubt(command, tightness, missing), false);
         }
         // A gateway that has just been given up may yet turn out to be alive.
-        if missing <= self.missing || now - self.came >= LEASE {
-            *self = Whole { command: command.clone(), missing, came: now };
+        if missing <= self.missing || now - self.came >= self.lease {
+            *self = Whole { command: command.clone(), missing, came: now, ..*self };
         }
         (command, true)
     }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use poletop_plan::{CellId, Lane, Revision};
 use poletop_protocol::past::Since;
-use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Strays, Trace, Waypoint};
 use smallvec::{SmallVec, smallvec};
 
@@ -113,7 +112,7 @@ impl Computation {
             for lane in self.lanes_up() {
                 views[lane] = self.answered_in(frame, lane).ok_or(Unusable::Late)?;
             }
-            if now - frame.oldest >= LEASE {
+            if now - frame.oldest >= self.rules.timing.lease() {
                 return Err(Unusable::Late);
             }
         }
@@ -179,7 +178,7 @@ impl Computation {
                 let kinds = rules.below.iter().flat_map(|below| below.lanes().map(|_| below.kind));
                 let digest = digest_of(&frames, kinds.chain([Kind::Site]));
                 let twins = self.courses.iter().filter(|(_, it)| it.is_an_answer);
-                (digest, self.down.routes.extend((id, digest), &frames, twins, node))
+                (digest, self.down.routes.extend((id, digest), &frames, twins, self.rules.timing.lease(), node))
             }
         };
         let added = own.frames.iter().flatten().filter(|_| passed_on.is_none());

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use poletop_protocol::past::{Past, Since};
-use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Stamps, Stir, Strays, Trace};
 use smallvec::{SmallVec, smallvec};
 
@@ -59,7 +58,7 @@ impl Computation {
                 let (id, frames) = (node.next_number(), Vec::from_iter(frames.iter().map(Option::as_ref)));
                 let digest = digest_of(&frames, rules.below.iter().map(|below| below.kind));
                 let twins = self.courses.iter().filter(|(_, it)| !it.is_an_answer);
-                (id, digest, self.up.routes.extend((id, digest), &frames, twins, node))
+                (id, digest, self.up.routes.extend((id, digest), &frames, twins, self.rules.timing.lease(), node))
             }
         };
         let cells = || sent.iter().map(|field| field.cell);
@@ -91,7 +90,7 @@ impl Computation {
 
     /// Lets answers that give this name be joined with this view, for as long as it could hold a lease.
     pub fn remember(&mut self, name: u64, view: Arc<View>, now: Instant) {
-        self.choices.retain(|choice| now - choice.view.oldest < LEASE);
+        self.choices.retain(|choice| now - choice.view.oldest < self.rules.timing.lease());
         self.choices.push_back(Choice { name, view });
     }
 

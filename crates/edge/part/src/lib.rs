@@ -38,7 +38,7 @@ use circuit::Circuit;
 pub use coverage::Coverage;
 pub use devices::{Commands, Order};
 use partial::Partial;
-use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part};
+use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part, Timing};
 use poletop_protocol::past::MOST_MOMENTS;
 use poletop_protocol::{Course, Frame, Instant, Remote, Trace, Waypoint};
 use routes::Routes;
@@ -115,6 +115,7 @@ struct Direction {
 /// A controller's part or a gateway's duty, as far as computing it goes.
 struct Rules {
     depth: Lane,
+    timing: Timing,
     circuit: Arc<poletop_plan::Circuit>,
     /// By *place*: a controller's children and then its gateways, or else a gateway's devices.
     below: Vec<Below>,
@@ -140,6 +141,7 @@ impl Computation {
         let below = Below::of_part(&part);
         let rules = Rules {
             depth,
+            timing: part.timing,
             circuit: part.circuit.clone(),
             has_own_lane: depth == 0 || below.iter().any(|below| below.sends_in(depth)),
             below,
@@ -157,6 +159,7 @@ impl Computation {
         let (is_local, has_own_lane) = devices::find_local(duty, &circuit);
         let rules = Rules {
             depth: duty.depth,
+            timing: duty.timing,
             circuit: Arc::new(circuit),
             below: vec![Below::of_duty(duty)],
             has_own_lane,
@@ -189,11 +192,11 @@ impl Computation {
     }
 
     pub fn course_up(&self) -> Option<Course> {
-        self.up.routes.course(false)
+        self.up.routes.course(false, self.rules.timing.lease())
     }
 
     pub fn course_down(&self, last: &Basis) -> Option<Course> {
-        self.down.routes.course(true).filter(|_| last.stands_for.is_none())
+        self.down.routes.course(true, self.rules.timing.lease()).filter(|_| last.stands_for.is_none())
     }
 
     /// For each input of its duty.

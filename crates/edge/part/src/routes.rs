@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_protocol::timing::{DATING_ERROR, LEASE};
+use poletop_protocol::timing::DATING_ERROR;
 use poletop_protocol::{Course, Digest, Frame, Instant, Waypoint};
 
 use crate::below::Kind;
@@ -73,17 +73,18 @@ impl Routes {
         (id, digest): (u64, Option<Digest>),
         frames: &[Option<&Received>],
         twins: impl Iterator<Item = &'a (Instant, Arc<Course>)>,
+        lease: Duration,
         node: &mut impl Node,
     ) -> (u64, Vec<Waypoint>) {
         let now = node.now();
-        self.0.retain(|route| now - route.used < LEASE);
+        self.0.retain(|route| now - route.used < lease);
         let known = self.0.iter().position(|route| are_reached(&route.sources, frames)).map(|at| self.0.remove(at));
         let number = known.as_ref().map_or_else(|| node.next_number(), |it| it.number);
         let (before, mut passed) = known.map(|it| (it.sources, it.passed)).unwrap_or_default();
-        passed.retain(|&(_, made)| now - made < LEASE);
+        passed.retain(|&(_, made)| now - made < lease);
         let source = |(place, frame): (usize, &Option<&Received>)| {
             // Any frame from before one of that age is too old to use.
-            let last = before.get(place).copied().flatten().filter(|it| now - it.read_by < LEASE);
+            let last = before.get(place).copied().flatten().filter(|it| now - it.read_by < lease);
             let Some(new) = frame else { return last };
             let first = Source { at: new.waypoint(), read_by: now, floor: Instant::LONG_AGO };
             last.map_or(Some(first), |last| last.followed_by(new, now))
@@ -114,13 +115,13 @@ impl Routes {
     }
 
     /// That of the last frame.
-    pub fn course(&self, is_an_answer: bool) -> Option<Course> {
+    pub fn course(&self, is_an_answer: bool, lease: Duration) -> Option<Course> {
         let Route { at, used, sources, passed, .. } = self.0.first()?;
         // An age leaves out the time on the way, and twins must not keep old ones going between them.
-        let passed = passed.iter().map(|&(at, made)| (at, *used - made)).filter(|&(_, age)| age < LEASE / 2);
+        let passed = passed.iter().map(|&(at, made)| (at, *used - made)).filter(|&(_, age)| age < lease / 2);
         let passed = passed.map(|(at, age)| (at, Frame::timing(age))).collect();
         let ages = (0..).zip(sources).filter_map(|(place, it)| Some((place, *used - it.as_ref()?.floor)));
-        let floors = ages.filter(|&(_, age)| age < LEASE).map(|(place, age)| (place, Frame::timing(age))).collect();
+        let floors = ages.filter(|&(_, age)| age < lease).map(|(place, age)| (place, Frame::timing(age))).collect();
         Some(Course {
             is_an_answer,
             at: *at,
@@ -188,7 +189,7 @@ fn sources_of(course: &Course, came: Instant) -> Vec<Option<Source>> {
 
 #[cfg(test)]
 mod tests {
-    use poletop_plan::NodeId;
+    use poletop_plan::{NodeId, Timing};
     use poletop_protocol::{Remote, Trace};
 
     use super::*;
@@ -242,8 +243,9 @@ mod tests {
             let picks = Vec::from_iter(picks);
             let (id, frames) = (host.next_number(), Vec::from_iter(picks.iter().map(|it| it.map(|it| &it.0))));
             let digest = Digest::of(frames.iter().map(|it| (it.map(Received::waypoint), children[0][0].1.len() == 1)));
-            let (route, passed) = routes.extend((id, digest), &frames, courses.iter().rev(), host);
-            courses.extend(routes.course(false).map(|it| (host.now, Arc::new(it))));
+            let (route, passed) =
+                routes.extend((id, digest), &frames, courses.iter().rev(), Timing::USUAL.lease(), host);
+            courses.extend(routes.course(false, Timing::USUAL.lease()).map(|it| (host.now, Arc::new(it))));
             let readings = picks
                 .iter()
                 .zip(children)
@@ -271,7 +273,7 @@ mod tests {
             host.now = host.now + Duration::from_millis(100);
             let frame = Arc::new(Frame { missing, ..Frame::empty(id, Instant(oldest_ms * 1_000)) });
             let child = Received { sender: NodeId(sender), boot: 1, frame };
-            routes.extend((host.next_number(), None), &[Some(&child)], [].iter(), &mut host).0
+            routes.extend((host.next_number(), None), &[Some(&child)], [].iter(), Timing::USUAL.lease(), &mut host).0
         });
         assert!(numbers[0] == numbers[1] && numbers[1] != numbers[2], "{numbers:?}");
     }

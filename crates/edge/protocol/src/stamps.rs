@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
-use crate::timing::LEASE;
+use crate::timing::LONGEST_LEASE;
 
 /// The least and the greatest of a cut, in hundredths of a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,7 +50,8 @@ impl LogicalClock {
 
     /// There is none while a frame of the gateway's last start could still be used, since that may have a higher.
     pub fn stamp(&self, now: Instant) -> Option<Stamps> {
-        (now - self.started > LEASE).then(|| Stamps { least: self.elapsed(now).saturating_add(self.ahead), spread: 0 })
+        (now - self.started > LONGEST_LEASE)
+            .then(|| Stamps { least: self.elapsed(now).saturating_add(self.ahead), spread: 0 })
     }
 
     pub fn hear(&mut self, stamps: Option<Stamps>, now: Instant) {
@@ -65,11 +66,12 @@ mod tests {
 
     #[test]
     fn a_gateway_that_has_restarted_stamps_nothing_for_a_lease_and_then_keeps_up_with_the_others() {
-        let restarted = Instant(0) + LEASE * 100;
+        let restarted = Instant(0) + LONGEST_LEASE * 100;
         let (old, mut new) = (LogicalClock::new(Instant(0)), LogicalClock::new(restarted));
         new.hear(old.stamp(restarted), restarted + TICK);
-        let cut =
-            |ticks: u32| Stamps::of([&old, &new].into_iter().map(|it| it.stamp(restarted + LEASE + TICK * ticks)));
+        let cut = |ticks: u32| {
+            Stamps::of([&old, &new].into_iter().map(|it| it.stamp(restarted + LONGEST_LEASE + TICK * ticks)))
+        };
         assert_eq!(cut(0), None);
         assert_eq!([1, 2, 3].map(|ticks| cut(ticks).unwrap().are_after(cut(1).unwrap())), [false, false, true]);
     }

@@ -284,7 +284,7 @@ fn no_rule_is_named_from_a_revision_that_had_not_reached_the_gateway() {
 #[test]
 fn a_period_from_a_build_that_gave_no_revision_is_read() {
     let bytes = healthy("f1b1").bytes;
-    assert_eq!(Period::decode(&bytes[..bytes.len() - 3]).unwrap().revision, Revision(0));
+    assert_eq!(Period::decode(&bytes[..bytes.len() - 4]).unwrap().revision, Revision(0));
 }
 
 #[test]

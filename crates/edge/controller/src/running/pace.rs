@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_protocol::Stir;
 use poletop_protocol::edge::{Awaiting, Heard, Schedule};
 use poletop_protocol::host::Gist;
-use poletop_protocol::timing::{LEASE, PACE, TICK};
+use poletop_protocol::timing::{PACE, TICK};
 
 use super::Running;
 use crate::Instant;
@@ -77,9 +77,10 @@ impl Running {
         let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_used(out.now)) else { return Instant::NEVER };
         let schedule = parent.schedule(&out.links);
         // One gateway whose link is too slow for any lease must not cost the others their answers.
-        let age = (schedule.alarm + schedule.trip + TICK / 2).max(LEASE * 3 / 4);
+        let age = (schedule.alarm + schedule.trip + TICK / 2).max(schedule.lease * 3 / 4);
         // An old answer that has only just come shows that the parent is there.
-        let lapsing = |it: &Heard| (it.came + TICK).min(it.frame.oldest + (LEASE - TICK)).max(it.frame.oldest + age);
+        let lapsing =
+            |it: &Heard| (it.came + TICK).min(it.frame.oldest + (schedule.lease - TICK)).max(it.frame.oldest + age);
         parent.answer().map_or(Instant::LONG_AGO, lapsing).max(self.asking_since + schedule.patience)
     }
 

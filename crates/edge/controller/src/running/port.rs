@@ -64,6 +64,7 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
     };
     let hosts = slice.label.hosts.iter().copied();
     Family {
+        timing: part.timing,
         part: Channel { plan: part.plan, child: part.position },
         depth: part.depth,
         me,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBundle};
 use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::message::encode;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use super::{Errand, tell};
 use crate::Instant;
@@ -116,7 +116,7 @@ impl Handing {
             return ControlFlow::Continue(());
         }
         let (is_news, since) = (known.doubted.is_none(), *known.doubted.get_or_insert(now));
-        let was_away = known.digest != 0 && known.taken + LEASE < now;
+        let was_away = known.digest != 0 && known.taken + PATIENCE < now;
         if !was_away && (now < since + DEAF || self.under_way.contains_key(&gateway)) {
             known.taken = now;
             return ControlFlow::Continue(());

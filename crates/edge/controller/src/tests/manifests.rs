@@ -37,7 +37,7 @@ impl Victim {
 
     fn hand(&mut self, given: Given) {
         self.say(self.other_host_of(self.slice.label.site), give(given));
-        self.wait(LEASE);
+        self.wait(PATIENCE);
     }
 
     fn hand_piece(&mut self, piece: Directive) {
@@ -81,7 +81,7 @@ fn a_host_that_restarts_alone_still_offers_its_gateway_the_overrides_and_the_man
     (victim.controller, victim.peers, victim.now) =
         (start_with(victim.controller.out.me, disk), Vec::new(), Instant(0));
     let gateway = victim.meet(victim.gateway());
-    victim.wait(LEASE);
+    victim.wait(PATIENCE);
     let ids = |message| match message {
         Message::Directives(DirectiveTalk::Offer(ids)) => ids,
         Message::Directives(DirectiveTalk::Give(given)) => vec![given.id()],
@@ -107,7 +107,7 @@ fn restored_keepers_are_told_of_a_lift_that_they_have_lost_until_they_have_it() 
     let is_told = |board: &mut Victim| {
         board.actions.clear();
         board.exchange();
-        board.wait(LEASE);
+        board.wait(PATIENCE);
         board
             .actions
             .iter()
@@ -143,13 +143,13 @@ fn a_gateway_that_returns_within_a_second_of_the_leaders_word_needs_no_other() {
         told.iter().any(|it| matches!(it, Message::Directives(DirectiveTalk::CatchingUp(CatchingUp::Reply(number, _, Rows::Settled))) if *number == asked))
     };
     assert!(!is_told_at_once(&mut board));
-    board.wait(LEASE / 4);
+    board.wait(PATIENCE / 4);
     board
         .controller
         .send_to_gateways(board.now, ForGateways::Led(1, poletop_plan::permit::Handover::Done { has_a_plan: false }));
     board.exchange();
     assert!(is_told_at_once(&mut board));
     // The second runs from the question, since the leader may have spoken straight after that.
-    board.wait(LEASE / 3);
+    board.wait(PATIENCE / 3);
     assert!(!is_told_at_once(&mut board));
 }

@@ -25,13 +25,13 @@ use poletop_protocol::leaf::Values;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{LEASE, SOONEST, TICK};
+use poletop_protocol::timing::{SOONEST, TICK};
 use running::{Answer, Running, Served};
 
 use crate::devices::Devices;
 use crate::outputs::{Outputs, Port};
 use crate::outside::Outside;
-use crate::overrides::PATIENCE;
+use crate::saves::LONGEST_DELIVERY;
 use crate::{Instant, Trace};
 
 /// How long a plan from before a revocation is kept, whatever is on it.
@@ -75,6 +75,12 @@ struct Charge {
     left_for: Revision,
 }
 
+impl Charge {
+    fn lease(&self) -> Duration {
+        self.duty.timing.lease()
+    }
+}
+
 impl Leaf {
     pub fn new(
         duty: Duty,
@@ -84,7 +90,8 @@ impl Leaf {
         out: &mut Outside,
     ) -> Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
-        let (plan, revision, channel) = (*plan, *revision, Channel { plan: *plan, child: duty.position });
+        let (plan, revision, timing, channel) =
+            (*plan, *revision, duty.timing, Channel { plan: *plan, child: duty.position });
         out.trace(|| Trace::Started {
             part: number,
             plan,
@@ -99,7 +106,7 @@ impl Leaf {
             fallback: Fallback::new(&charge, devices, out).map(Box::new),
             charge,
             hosts: assignment.hosts.clone(),
-            edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway),
+            edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway, timing),
             arrived: Vec::new(),
             refused: None,
             used: out.now,
@@ -121,7 +128,8 @@ impl Leaf {
     pub fn follow_schedules(&mut self, devices: &mut Devices, out: &Outside) {
         let Some(mut fallback) = self.fallback.take() else { return };
         if fallback.is_waiting(out.now) {
-            fallback.await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + PATIENCE), devices);
+            fallback
+                .await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + LONGEST_DELIVERY), devices);
         }
         fallback.follow(&self.charge, self.edge.offered().map_or(0, |frame| frame.id), devices);
         self.fallback = Some(fallback);
@@ -151,7 +159,7 @@ impl Leaf {
 
     /// The host whose answer is held, unless that is too old to hold a lease.
     pub fn served_by(&self, now: Instant) -> Option<NodeId> {
-        self.edge.answer().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
+        self.edge.answer().filter(|answer| now - answer.frame.oldest < self.charge.lease()).map(|answer| answer.host)
     }
 
     /// Adds what its hosts have reason to send.
@@ -255,9 +263,9 @@ impl Leaf {
             None => TICK / 2,
             Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,
             // A twin's answer is often only a sample behind, which is no reason to stir the whole scope while the lease is young.
-            Some(_) => LEASE,
+            Some(_) => self.charge.lease(),
         };
-        let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + LEASE / 2);
+        let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + self.charge.lease() / 2);
         self.refused = self.refused.or(self.awaits().map(|after| (latest.min(*came + patience), after)));
     }
 
@@ -330,14 +338,14 @@ impl Leaf {
 
 /// Tells the leaf of each old plan whether the gateway is heard under all that have come since. They are in order of revision.
 pub fn note_plans_left(leaves: &mut [Leaf], assigned: Revision, now: Instant) {
-    let hears_us = |Heard { frame, .. }: &Heard| {
+    let hears_us = |Heard { frame, .. }: &Heard, lease| {
         let is_in_the_cut = frame.answers.last().is_none_or(|&choice| choice != 0);
-        is_in_the_cut && frame.missing < Frame::ORPHANED && now - frame.oldest < LEASE
+        is_in_the_cut && frame.missing < Frame::ORPHANED && now - frame.oldest < lease
     };
     let mut is_heard = true;
     for leaf in leaves.iter_mut().rev() {
         let is_old = leaf.superseded.is_some();
-        is_heard &= is_old || leaf.edge.answer().is_some_and(hears_us);
+        is_heard &= is_old || leaf.edge.answer().is_some_and(|answer| hears_us(answer, leaf.charge.lease()));
         leaf.charge.left_for = if is_old && is_heard { assigned } else { Revision(0) };
     }
     // Its hosts may be the only ones that can tell the scope that the gateway is alive.

@@ -9,7 +9,6 @@ use poletop_part::{Computation, Received, Sight, Unusable};
 use poletop_plan::{Band, NodeId};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Rhythm;
-use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Remote};
 
 use super::Charge;
@@ -104,7 +103,8 @@ impl Running {
         let last = self.reader.last().cloned();
         let frame = self.reader.read(charge, &self.bands, devices, out);
         // Readings that a local output is waiting for count like any that have moved.
-        let is_awaited = self.obedience.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&frame.oldest));
+        let is_awaited =
+            self.obedience.awaits_own.is_some_and(|after| (after..after + charge.lease()).contains(&frame.oldest));
         let stirred = match last {
             Some(last) if last.stirs == frame.stirs && last.strays == frame.strays && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
@@ -212,6 +212,7 @@ impl Running {
                 at: parent.map(|_| answer.received.waypoint()),
                 answer: frame,
                 came: answer.came,
+                lease: charge.lease(),
                 earliest_own: own_frames().min().unwrap_or(u64::MAX),
                 added: own_frames().max().filter(|_| cut == own),
                 oldest: commands.cut.oldest,
@@ -220,7 +221,7 @@ impl Running {
             is_local: parent.is_none(),
             host: answer.host,
             longest_hold_up: answer.rhythm.longest_hold_up(charge.duty.depth),
-            expires: commands.cut.oldest.min(frame.oldest) + LEASE,
+            expires: commands.cut.oldest.min(frame.oldest) + charge.lease(),
         };
         let Outcome { obeyed, is_put_off, is_refused, .. } =
             self.obedience.offer(charge, commands, &origin, devices, out);

@@ -14,7 +14,7 @@ use std::hash::{Hash, Hasher};
 use poletop_plan::{Command, NodeId, OutputKind, Revision};
 use poletop_protocol::Frame;
 use poletop_protocol::link::{Links, Unsecured};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::LONGEST_LEASE;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::outputs::{Grant, Offer, Outputs, Taken};
@@ -69,7 +69,7 @@ fn offer(
         is_marked: false,
         shares_rows: false,
         oldest,
-        expires: oldest + LEASE,
+        expires: oldest + LONGEST_LEASE,
     };
     let (came, rewired_after) = (Instant::LONG_AGO, Revision(0));
     let offer = Offer {
@@ -81,6 +81,7 @@ fn offer(
             plan: revision,
             answer: &answer,
             came,
+            lease: LONGEST_LEASE,
             at: None,
             earliest_own: 0,
             added: None,

@@ -9,7 +9,7 @@ use poletop_number::Number;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::{Revision, Take};
 use poletop_protocol::report::Claimed;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use crate::{Instant, Lease, Source, Write};
 
@@ -96,7 +96,7 @@ pub fn merge(claims: &[Claim], (take, allowed): (Option<Take>, Allowed), last: O
     if last.is_some_and(is_right) {
         return expires.map_or(Change::None, Change::Renew);
     }
-    let lease = Lease { failsafe, expires: expires.unwrap_or(now + LEASE) };
+    let lease = Lease { failsafe, expires: expires.unwrap_or(now + PATIENCE) };
     Change::Write(Setting { value, source, lease, revision, host: won.host.clone() })
 }
 

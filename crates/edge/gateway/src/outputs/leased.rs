@@ -4,7 +4,7 @@
 use poletop_number::Number;
 use poletop_plan::overrides::LIMIT;
 use poletop_plan::{Revision, Take};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use super::claim::{self, Change, Claim, Setting};
 use super::writer::Term;
@@ -99,7 +99,7 @@ impl Port {
                 let moved_to = moved_to.filter(|it| it.0 == self.floor && it.0.generation() == revision.generation());
                 let (revision, failsafe) = moved_to.unwrap_or((revision, failsafe));
                 self.floor = revision;
-                self.claim_the_failsafe(revision, failsafe, out.now + LEASE, out);
+                self.claim_the_failsafe(revision, failsafe, out.now + PATIENCE, out);
                 self.change(self.merge(None, out.now), out);
             }
             _ => {}

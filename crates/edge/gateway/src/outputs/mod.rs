@@ -31,7 +31,7 @@ use poletop_plan::overrides::Override;
 use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, Revision};
 use poletop_protocol::history::Control;
 use poletop_protocol::report::{HeldBack, Obeyed};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 use returning::Returning;
 use scheduled::Scheduled;
 pub use taking::Taken;
@@ -163,7 +163,7 @@ impl Outputs {
     pub fn find_or_add(&mut self, Output { device, name, .. }: &Output, added: Instant) -> usize {
         self.ports.place(device, |port| port.is(device, name)).unwrap_or_else(|| {
             let (device, name) = (device.clone(), name.clone());
-            let basis = Basis { revision: Revision(0), missing: 0, expires: added + LEASE };
+            let basis = Basis { revision: Revision(0), missing: 0, expires: added + PATIENCE };
             self.ports.push(Port {
                 writer: Writer::new(device.clone(), name.clone(), self.number),
                 device,
@@ -219,7 +219,7 @@ impl Outputs {
         }
         for port in self.ports.iter_mut().filter(|port| !port.is_served()) {
             port.held.lose_track(now);
-            port.writer.end_lease_by(now + LEASE / 2);
+            port.writer.end_lease_by(now + PATIENCE / 2);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use poletop_plan::Command;
 use poletop_protocol::Reason;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use super::{Grant, Port};
 use crate::Instant;
@@ -82,7 +82,7 @@ impl Port {
         let is_in_service = self.has_had_an_answer && now <= self.basis.expires && !is_returning;
         let is_cleared = !is_returning || self.returning.wait.is_some_and(|it| it.is_cleared);
         let present = saves.earliest_first_lease.filter(|&it| it < Instant::NEVER).map(|it| (it, now));
-        let lately = self.returning.first_lease.filter(|&(_, at)| now < at + 2 * LEASE);
+        let lately = self.returning.first_lease.filter(|&(_, at)| now < at + 2 * PATIENCE);
         self.returning.first_lease = lately.or(present).filter(|_| is_cleared && !is_in_service);
         Standing { is_in_service, is_cut_off, is_cleared }
     }

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use poletop_plan::{Assignment, DeviceName, Revision};
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::PATIENCE;
 
 use super::rights::{Rights, SILENCE, written_by};
 use crate::Instant;
@@ -43,7 +43,7 @@ impl Doubt {
         let had = written_by(old);
         self.written.extend(had.iter().copied().filter(|it| rights.names(it)).cloned());
         let is_long_after = |earlier: Revision| new.revision.0.saturating_sub(earlier.0) >= ROUND_TRIP;
-        let may_have_missed_it = now - self.unserved < LEASE && is_long_after(old.revision);
+        let may_have_missed_it = now - self.unserved < PATIENCE && is_long_after(old.revision);
         let may_be_back = |it: &DeviceName| self.written.contains(it) && (may_have_missed_it || !had.contains(it));
         if is_long_after(permitted) && written_by(new).into_iter().any(may_be_back) {
             self.waits_until.get_or_insert(now + SILENCE);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_plan::permit::{Permit, Terms};
 use poletop_plan::{Assignment, DeviceName, OutputKind, Revision, SealedAssignment, StateKind};
 use poletop_protocol::message::Remit;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::LONGEST_LEASE;
 
 use crate::outputs::Right;
 use crate::outside::Outside;
@@ -16,7 +16,7 @@ use crate::{Instant, Saved};
 /// second time, and its last requests to equipment have arrived.
 pub const SILENCE: Duration = Duration::from_secs(2);
 
-const _: () = assert!(SILENCE.as_millis() >= LEASE.as_millis());
+const _: () = assert!(SILENCE.as_millis() >= LONGEST_LEASE.as_millis());
 
 #[derive(Clone, Debug)]
 pub struct Rights {

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Input, Output, OutputKind, Revision, StateSpec, TimedAtom};
-use poletop_protocol::timing::{DATING_ERROR, LEASE, REMEMBERED, TICK, UNWATCHED};
+use poletop_protocol::timing::{DATING_ERROR, PATIENCE, REMEMBERED, TICK, UNWATCHED};
 
 use super::{Evidence, FINE, State, States, fine, within};
 use crate::leaf::OVERLAP;
@@ -351,7 +351,7 @@ impl State {
             let has_passed = out.has_come(self.jumped + self.timer.dating_error + whole(until + TICK));
             let counted = if has_passed { until + TICK } else { out.now - self.timer.dating_error };
             self.fine[0] = within(column, fine(column.start) + whole(counted).as_micros() as i128 * FINE);
-            if self.has_ended() || self.timer.is_afresh && self.ends() > out.now + LEASE {
+            if self.has_ended() || self.timer.is_afresh && self.ends() > out.now + PATIENCE {
                 self.timer.blind = None;
             }
         }

@@ -4,11 +4,11 @@ use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_plan::Revision;
 use poletop_plan::permit::{Permit, SealedPermits};
 use poletop_protocol::message::{Message, Receipt, encode};
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::TICK;
 
 use crate::host::{GATEWAY, HOSTS, Plan, id, leased, revocation, seal_of};
 use crate::leases::limited;
-use crate::rig::{Answer, Rig, START, THIEF, ms, set};
+use crate::rig::{Answer, LEASE, Rig, START, THIEF, ms, set};
 
 const LAST_OF_THE_GENERATION: u64 = 999_999_999;
 

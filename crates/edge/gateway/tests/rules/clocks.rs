@@ -2,11 +2,11 @@
 
 use poletop_gateway::Source::{Lapse, Rule};
 use poletop_protocol::message::Message;
-use poletop_protocol::timing::{LEASE, RETRY, TICK};
+use poletop_protocol::timing::{RETRY, TICK};
 
 use crate::leases::limited;
 use crate::restarts::control;
-use crate::rig::{Answer, Rig, THIEF, ms, set};
+use crate::rig::{Answer, LEASE, Rig, THIEF, ms, set};
 
 #[test]
 fn a_gateway_that_finds_that_its_clock_has_stood_still_ends_its_leases_and_takes_no_older_answer() {

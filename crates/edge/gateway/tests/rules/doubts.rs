@@ -3,11 +3,11 @@
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_plan::Command;
 use poletop_protocol::Frame;
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::TICK;
 
 use crate::host::{Plan, leased};
 use crate::leases::limited;
-use crate::rig::{Answer, Rig, ms, set};
+use crate::rig::{Answer, LEASE, Rig, ms, set};
 
 /// One whole answer has set 9, and each since has given this value, for a lease and a little more.
 fn after_a_gateway_is_given_up(is_partial: bool, value: f64) -> Rig {

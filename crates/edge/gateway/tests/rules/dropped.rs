@@ -3,12 +3,11 @@
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_plan::Revision;
-use poletop_protocol::timing::LEASE;
 
 use crate::host::{Plan, SURE, leased, output};
 use crate::leases::{limited, long_limited_to};
 use crate::overrides::at_most;
-use crate::rig::{Rig, START, ms, set};
+use crate::rig::{LEASE, Rig, START, ms, set};
 
 /// It leaves the gateway no duty.
 pub fn dropping(revision: u64, failsafe: f64) -> Plan {

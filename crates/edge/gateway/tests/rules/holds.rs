@@ -5,10 +5,10 @@ use poletop_gateway::Source::{Lapse, Rule};
 use poletop_plan::permit::{Holding, SentCommand, Terms, VERSIONS_IN_A_PERMIT, number_at};
 use poletop_plan::write::Delivery;
 use poletop_plan::{Command, OutputKind, Repeats, Revision};
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::TICK;
 
 use crate::host::{Keepers, Plan, SURE, device, leased, output, revocation};
-use crate::rig::{Answer, Rig, START, ms, set};
+use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 type Happening = fn(&mut Rig);
 

@@ -11,7 +11,7 @@ use poletop_plan::permit::{InForce, Permit, PermitRequest, SealedPermits, SentCo
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
     Assignments, Contact, DeviceName, Dropped, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind,
-    Part, PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice,
+    Part, PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice, Timing,
 };
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
@@ -107,6 +107,7 @@ fn no_saves() -> Manifest {
 #[derive(Clone)]
 pub struct Plan {
     pub revision: u64,
+    pub timing: Timing,
     pub gateway: &'static str,
     pub sealer: &'static str,
     pub hosts: Vec<&'static str>,
@@ -127,6 +128,7 @@ impl Plan {
         let (dropped, drops) = (Vec::new(), Drops::default());
         Plan {
             revision,
+            timing: Timing::USUAL,
             gateway: GATEWAY,
             sealer: "keeper",
             hosts,
@@ -163,6 +165,7 @@ impl Plan {
         let part = Part {
             plan: PlanName(self.revision),
             revision,
+            timing: self.timing,
             gateways: vec![leaf],
             shapes: vec![shape],
             ..Part::default()

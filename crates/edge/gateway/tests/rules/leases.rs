@@ -1,16 +1,16 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
-use poletop_plan::{Command, PlanName, Revision};
+use poletop_plan::{Command, PlanName, Revision, Timing};
 use poletop_protocol::edge::{Down, Header, Post};
 use poletop_protocol::message::{Channel, Message, Note};
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::TICK;
 use poletop_protocol::{LogicalClock, Remote, Waypoint};
 
 use crate::assignments::after_revoking;
 use crate::dropped::dropping;
 use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output};
-use crate::rig::{Answer, Rig, START, ms, set};
+use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 pub fn limited() -> Rig {
     Rig::new(Plan::new(1, [leased("limit", 1.5)]))
@@ -45,6 +45,24 @@ fn a_value_whose_renewal_came_too_late_for_the_driver_lapses_and_is_given_a_new_
         rig.wait(ms(1));
     }
     assert_eq!(rig.written(), [(1.5, Lapse), (4.0, Rule)]);
+}
+
+#[test]
+fn a_value_has_the_lease_of_the_plan_that_computed_it() {
+    let slow = Timing::promising_ms(10_000);
+    let mut rig = Rig::new(Plan { timing: slow, ..Plan::new(1, [leased("limit", 1.5)]) });
+    rig.answer(0, Answer { age: ms(3_000), ..[set(9.0)].into() });
+    let ends = rig.now - ms(3_000) + slow.lease();
+    rig.wait(slow.lease());
+    rig.assert_written_by(ends);
+
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    rig.answer(0, [set(8.0)]);
+    let ends = rig.now + LEASE;
+    rig.wait(slow.lease());
+    rig.assert_written_by(ends);
+    let computed = Vec::from_iter(rig.written().into_iter().filter(|&(_, source)| source != Failsafe));
+    assert_eq!(computed, [(9.0, Rule), (1.5, Lapse), (8.0, Rule), (1.5, Lapse)]);
 }
 
 #[test]

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use poletop_plan::Revision;
 use poletop_protocol::message::Message;
-use poletop_protocol::timing::{LEASE, OVERLOADED, TICK};
+use poletop_protocol::timing::{OVERLOADED, TICK};
 
 use crate::host::{Plan, leased};
-use crate::rig::{Rig, set};
+use crate::rig::{LEASE, Rig, set};
 
 /// Passes the time in pauses, each of which makes the gateway late.
 fn fall_behind(rig: &mut Rig, time: Duration) {

@@ -16,13 +16,12 @@ use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
 use poletop_protocol::history::{Cursor, Pace, Period};
 use poletop_protocol::message::encode;
 use poletop_protocol::report::{Query, Report};
-use poletop_protocol::timing::LEASE;
 
 use crate::assignments::after_revoking;
 use crate::dropped::dropping;
 use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output, retiring_the_first_key_of, seal_of};
 use crate::leases::{limited, long_limited_to};
-use crate::rig::{Answer, Rig, START, ms, set};
+use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 fn piece(subject: u64, (at_least, at_most): (Option<f64>, Option<f64>), device: &str) -> Directive {
     let allowed = Allowed { at_least: at_least.map(Number::from_f64), at_most: at_most.map(Number::from_f64) };

@@ -6,11 +6,11 @@ use poletop_protocol::Reason;
 use poletop_protocol::history::{Cursor, Pace, Period};
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{OutputReport, Query, Report};
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::timing::TICK;
 
 use crate::host::{Plan, device, leased};
 use crate::leases::{long_limited_to, under};
-use crate::rig::{Answer, Rig, START, ms, set};
+use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 fn ask(rig: &mut Rig, history: Option<(Pace, Cursor)>) -> Report {
     rig.say(0, Message::Question(encode(&Query { number: 1, wants_answers: true, steps: Vec::new(), history })));

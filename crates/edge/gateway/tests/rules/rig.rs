@@ -8,17 +8,18 @@ use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{Command, Contact, PlanName};
+use poletop_plan::{Command, Contact, PlanName, Timing};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::past::Since;
-use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
+use poletop_protocol::timing::{REMEMBERED, TICK};
 use poletop_protocol::{Frame, Stamps, Waypoint};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id, seal_of};
 use crate::relay;
 
+pub const LEASE: Duration = Timing::USUAL.lease();
 /// The place among the hosts of a controller that the gateway knows, and that no honest plan names.
 pub const THIEF: usize = 3;
 /// Long enough for a gateway to start, whichever hosts it reaches.
@@ -381,7 +382,9 @@ impl Rig {
         };
         let channel = Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 };
         // The tree is flat, and its farthest gateway has a standard link.
-        let terms = Some(Rhythm::at_root([(ms(50), Duration::ZERO)].into_iter(), None, self.now).terms(self.now));
+        let terms = Some(
+            Rhythm::at_root(stub.plan.timing, [(ms(50), Duration::ZERO)].into_iter(), None, self.now).terms(self.now),
+        );
         let down = Down { echo: stub.numbers.get(&channel.plan).copied(), is_call: false, terms };
         let note = Note::new(
             channel,

@@ -8,10 +8,10 @@ use poletop_number::Number;
 use poletop_plan::{Command, Input, OutputKind, Revision, StateColumn, StateKind, StateSpec, TimedAtom};
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::message::{Message, Narrowing};
-use poletop_protocol::timing::{LEASE, READING_LIFE, REMEMBERED, TICK};
+use poletop_protocol::timing::{READING_LIFE, REMEMBERED, TICK};
 
 use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
-use crate::rig::{Answer, Rig, START, ms, set};
+use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 const TIMER: StateKind = StateKind::Timer { atom: TimedAtom { digest: 1, thresholds: Vec::new() }, is_afresh: true };
 

@@ -5,10 +5,9 @@ use poletop_gateway::Source::Rule;
 use poletop_plan::permit::Later;
 use poletop_plan::write::Delivery;
 use poletop_plan::{Command, NodeId};
-use poletop_protocol::timing::LEASE;
 
 use crate::holds::{answer, asked_blindly, restart, with_optional_input, with_tap, write_only};
-use crate::rig::{Rig, set};
+use crate::rig::{LEASE, Rig, set};
 
 /// The rules give this command for 2 s. Gives what is sent, and the value that the keepers then have an alarm for.
 fn give(rig: &mut Rig, command: Command) -> (Vec<f64>, Option<f64>) {

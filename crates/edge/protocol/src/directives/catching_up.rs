@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::DirectiveTalk;
 use crate::edge::{Post, Queue};
 use crate::link::Links;
-use crate::timing::{LEASE, REPEAT};
+use crate::timing::{LONGEST_LEASE, REPEAT};
 use crate::{Instant, Message};
 
 /// The least and the greatest time between repeats of a question.
@@ -46,7 +46,7 @@ impl Rows {
     pub fn settled_at(settled: Instant, now: Instant) -> Rows {
         match now - settled {
             _ if now < settled => Rows::Spreading,
-            ago if ago >= LEASE => Rows::Settled,
+            ago if ago >= LONGEST_LEASE => Rows::Settled,
             ago => Rows::SettledFor(ago.as_millis() as u16),
         }
     }

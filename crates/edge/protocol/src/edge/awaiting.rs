@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::Note;
 use crate::Instant;
 use crate::link::Sender;
-use crate::timing::{LEASE, TICK};
+use crate::timing::{PATIENCE, TICK};
 
 /// The same time seems to move by up to this much from note to note.
 const JITTER: Duration = Duration::from_millis(5);
@@ -53,7 +53,7 @@ impl Awaiting {
 
     /// The time that the neighbour has been told, while we are still waiting.
     pub fn ours(&self, held: Instant, now: Instant) -> Option<Instant> {
-        (held < self.ours && now - self.ours < LEASE).then_some(self.told)
+        (held < self.ours && now - self.ours < PATIENCE).then_some(self.told)
     }
 
     /// The neighbour is waiting for readings from after this.
@@ -64,7 +64,7 @@ impl Awaiting {
     /// A time that is far ahead would put off those of the sender's siblings.
     pub fn hear(&mut self, note: &Note, sender: Sender) {
         if let Some(millis) = note.awaits_ms {
-            let after = Instant(sender.sent.0 + i64::from(millis) * 1_000).min(sender.sent + LEASE / 2);
+            let after = Instant(sender.sent.0 + i64::from(millis) * 1_000).min(sender.sent + PATIENCE / 2);
             self.theirs = self.theirs.max(after);
         }
     }

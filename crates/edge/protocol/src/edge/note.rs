@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Bands, Post, Span, Terms};
 use crate::Frame;
 use crate::link::Sender;
-use crate::timing::LEASE;
+use crate::timing::LONGEST_LEASE;
 
 /// An edge of a scope's tree, named by its lower end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -100,7 +100,7 @@ pub enum Kind {
 /// From a host to a child.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Down {
-    /// The number of the child's last note that asked for an echo, if that came within a lease.
+    /// The number of the child's last note that asked for an echo, if that came lately.
     pub echo: Option<u8>,
     /// The child's frame is overdue.
     pub is_call: bool,
@@ -117,7 +117,7 @@ pub struct Dated {
 impl Dated {
     /// `None` if it is too old to be of use, or cannot be dated for that node.
     pub fn new(frame: &Arc<Frame>, to: NodeId, post: &impl Post) -> Option<Dated> {
-        let age = post.age_for(to, frame.oldest).filter(|&age| age < LEASE)?;
+        let age = post.age_for(to, frame.oldest).filter(|&age| age < LONGEST_LEASE)?;
         Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u16, frame: frame.clone() })
     }
 

@@ -349,7 +349,8 @@ mod tests {
     }
 
     fn samples() -> [Note; 4] {
-        let terms = Some(Rhythm::at_root([].into_iter(), None, Instant(0)).terms(Instant(0)));
+        let terms =
+            Some(Rhythm::at_root(poletop_plan::Timing::USUAL, [].into_iter(), None, Instant(0)).terms(Instant(0)));
         let up = Up { number: 1, kind: Kind::News, is_chosen: false, is_unserved: true, due_in: TICK.into() };
         let down = Header::Down(Down { echo: Some(0), is_call: true, terms });
         [busy(), full(Header::Up(up)), full(down), Note::new(busy().channel, Header::Down(Down::default()), None)]

@@ -9,7 +9,7 @@ use super::caller::{Caller, News, Service};
 use super::table::Table;
 use super::{Host, Place, Post};
 use crate::edge::Rhythm;
-use crate::timing::{LEASE, SOONEST, TICK};
+use crate::timing::{PATIENCE, SOONEST, TICK};
 use crate::{Frame, Instant};
 
 impl Host {
@@ -93,7 +93,7 @@ impl Host {
 
     /// Asks every child that counts on it for readings that were all taken after this. It looks at each only if that is a new time.
     pub fn await_readings(&mut self, after: Instant, now: Instant) {
-        if after <= self.awaits || now - after >= LEASE {
+        if after <= self.awaits || now - after >= PATIENCE {
             return;
         }
         // The same time seems a little later in some notes than in others, and those must be served too.

@@ -12,7 +12,7 @@ use crate::edge::{
     Queue, RepeatTokens, Rhythm, Schedule, Up,
 };
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, LEASE, PACE, RETRY, TICK};
+use crate::timing::{CALL_LIFE, PACE, PATIENCE, RETRY, TICK};
 use crate::{Frame, Instant};
 
 /// Of an answer on a slow link, if the child has been losing answers, or its last is about to lapse.
@@ -170,8 +170,11 @@ impl Caller {
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
         (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
-        self.chosen_until =
-            if up.counts_on_us() { (self.due + self.schedule.patience).min(now + LEASE) } else { Instant::LONG_AGO };
+        self.chosen_until = if up.counts_on_us() {
+            (self.due + self.schedule.patience).min(now + self.schedule.lease)
+        } else {
+            Instant::LONG_AGO
+        };
         let by = match up.kind {
             Kind::Plain => now + rhythm.linger,
             // It takes the place of a plain frame that was lost.
@@ -286,7 +289,7 @@ impl Caller {
 
     /// What an answer is to this child.
     fn weigh(&self, answer: &Frame, wants: &Wants, is_its_own: bool, now: Instant) -> Change {
-        let sent = self.sent.as_ref().filter(|_| now - self.sent_at < LEASE);
+        let sent = self.sent.as_ref().filter(|_| now - self.sent_at < self.schedule.lease);
         // Its bands may be from before it had that.
         let since_sent = sent.map(|sent| Change::between(&sent.rows, &answer.rows, wants.bands(now)));
         // A child that counts on another host may have had any answer since.
@@ -318,7 +321,7 @@ impl Caller {
 
     /// When a timer rings, which is no earlier than now.
     fn time_of(&self, timer: Timer, service: Service, now: Instant) -> Option<Instant> {
-        let answer = service.answer.filter(|answer| now - answer.oldest < LEASE);
+        let answer = service.answer.filter(|answer| now - answer.oldest < self.schedule.lease);
         let listens_until = self.listens_until(service.rhythm);
         let affordable = self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
         let (from, until) = match timer {
@@ -343,7 +346,8 @@ impl Caller {
             Timer::Call => {
                 // In a queue every twin has been asked for an echo, and each would call every gateway.
                 let is_left_to_a_twin = self.schedule.lag >= TICK && self.schedule.is_full() && !self.is_first;
-                let left_until = if is_left_to_a_twin { service.better_twin_heard + LEASE } else { Instant::LONG_AGO };
+                let left_until =
+                    if is_left_to_a_twin { service.better_twin_heard + PATIENCE } else { Instant::LONG_AGO };
                 let next =
                     service.is_needed.then(|| self.overdue_from(service, now).max(affordable).max(left_until))?;
                 (next.min(self.last_call(service, now)), Instant::NEVER)
@@ -425,7 +429,7 @@ impl Caller {
         let is_call = is_call || is_reminder && service.held.is_some_and(|held| held.frame.descent_ms == 0);
         // A child that is called for its frame has its answers from another host.
         let is_wanted = self.owed <= now || now < self.listens_until(service.rhythm);
-        let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < LEASE);
+        let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < self.schedule.lease);
         if let Some(answer) = answer {
             self.moves.take(now);
             self.has_moved = false;
@@ -443,9 +447,9 @@ impl Caller {
         if !has_frame && !is_call && !is_reminder {
             return false;
         }
-        let echo = (has_frame && now - self.asked.1 < LEASE).then_some(self.asked.0);
+        let echo = (has_frame && now - self.asked.1 < PATIENCE).then_some(self.asked.0);
         let are_terms_due =
-            now - self.told_terms >= LEASE / 2 || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
+            now - self.told_terms >= PATIENCE / 2 || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
         let terms = (echo.is_some() && are_terms_due).then(|| service.rhythm.terms(now));
         if terms.is_some() {
             (self.told_terms, self.told_beat) = (now, service.rhythm.beat);

@@ -118,7 +118,7 @@ impl Host {
         let (place, callers) = (*place, self.places[*place].callers.clone());
         let heard = Heard { host: *node, rank: at - callers.start, boot, frame, came: now };
         if let Some(choices) = &mut self.choices {
-            choices.note_frame(place, &heard);
+            choices.note_frame(place, &heard, self.rhythm.timing.lease());
         }
         let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
         if now - heard.frame.oldest >= self.greatest_age(place) {

@@ -11,7 +11,7 @@ use super::Host;
 use super::waiting::SLOWEST_NOTE;
 use crate::edge::Stranger;
 use crate::link::Sender;
-use crate::timing::{LACK_LIFE, LEASE, LEAST_LIMIT, TICK};
+use crate::timing::{LACK_LIFE, LEAST_LIMIT, PATIENCE, TICK};
 use crate::{Frame, Instant};
 
 /// A child's signs of life since its last frame.
@@ -28,12 +28,12 @@ impl Life {
     pub const NONE: Life = Life { first: Instant::LONG_AGO, last: Instant::LONG_AGO, until: Instant::LONG_AGO };
 
     /// The longer that it has been talking, the longer a silence is put down to lost packets. One that the rules already
-    /// do without has a lease in which to come back, or to fall silent again, at no cost to the others.
+    /// do without has a while in which to come back, or to fall silent again, at no cost to the others.
     fn note_sign(&mut self, is_done_without: bool, now: Instant) {
-        if now - std::mem::replace(&mut self.last, now) > LEASE {
+        if now - std::mem::replace(&mut self.last, now) > PATIENCE {
             self.first = now;
         }
-        if !is_done_without || now < self.until || now - self.first >= LEASE {
+        if !is_done_without || now < self.until || now - self.first >= PATIENCE {
             self.until = self.until.max(now + (now - self.first).clamp(LEAST_LIMIT, LACK_LIFE));
         }
     }
@@ -52,7 +52,7 @@ impl Host {
     ///
     /// One that gets answers is not urgent for long, and says itself if it lacks this plan.
     pub fn hear_under_another_plan(&mut self, gateway: Sender, is_urgent: bool, now: Instant) {
-        if now - self.last_call >= LEASE && self.table.gist(now).missing == 0 || now - gateway.sent >= SLOWEST_NOTE {
+        if now - self.last_call >= PATIENCE && self.table.gist(now).missing == 0 || now - gateway.sent >= SLOWEST_NOTE {
             return;
         }
         let Some(place) = self.callers.iter().find(|it| it.node == gateway.id).map(|it| it.place) else { return };
@@ -66,7 +66,7 @@ impl Host {
     /// This gateway has sent something, but no frame of this plan.
     pub(super) fn hear_sign_of_life(&mut self, place: usize, gateway: Sender, now: Instant) {
         if now - gateway.sent < SLOWEST_NOTE {
-            let is_done_without = self.table.is_done_without(place, now);
+            let is_done_without = self.table.is_done_without(place, self.lease(), now);
             self.change_life(place, now, |life| life.note_sign(is_done_without, now));
             self.tell_of_life(place, now);
         }

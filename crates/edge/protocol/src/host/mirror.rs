@@ -1,6 +1,7 @@
 //! What the hosts of one part tell each other: the frames that they have heard, and the choices that they have made of them.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
@@ -9,7 +10,7 @@ use super::MirroredBands;
 use super::table::Table;
 use crate::edge::{Channel, Dated, Heard, Span, Terms};
 use crate::past::{Picks, Since};
-use crate::timing::{LEASE, TICK};
+use crate::timing::TICK;
 use crate::{Course, Frame, Instant};
 
 /// More of one child's frames, and of all its twins' choices, than a host gets while an answer is on its way.
@@ -204,10 +205,10 @@ impl Choices {
         Choices { choices: VecDeque::new(), frames: vec![VecDeque::new(); children] }
     }
 
-    pub fn note_frame(&mut self, place: usize, heard: &Heard) {
+    pub fn note_frame(&mut self, place: usize, heard: &Heard, lease: Duration) {
         let frames = &mut self.frames[place];
         if frames.iter().rev().all(|kept| kept.remote() != heard.remote()) {
-            while frames.len() >= FRAMES_KEPT || frames.front().is_some_and(|it| heard.came - it.came > LEASE) {
+            while frames.len() >= FRAMES_KEPT || frames.front().is_some_and(|it| heard.came - it.came > lease) {
                 frames.pop_front();
             }
             frames.push_back(heard.clone());

@@ -8,7 +8,7 @@ use poletop_plan::{NodeId, Rows};
 use super::{Choice, Host, Lineup, Mirror, Mirrored, MirroredBands, Place, Post, Relayed};
 use crate::edge::{Bands, Change, Dated, Favour, Heard, Rhythm, Span, Stranger};
 use crate::link::Sender;
-use crate::timing::{LEASE, TICK};
+use crate::timing::{PATIENCE, TICK};
 use crate::{Course, Instant, Remote};
 
 /// The last few in each direction from each twin.
@@ -25,7 +25,7 @@ impl Host {
             self.twins_heard[twin] = now;
         }
         if let Some(terms) = mirror.terms.filter(|_| twin < self.rank || !self.is_used(now)) {
-            let theirs @ Rhythm { beat, beat_at, .. } = Rhythm::from_terms(terms, now);
+            let theirs @ Rhythm { beat, beat_at, .. } = Rhythm::from_terms(terms, self.rhythm.timing, now);
             self.rhythm = if self.is_used(now) { Rhythm { beat, beat_at, ..self.rhythm } } else { theirs };
         }
         if mirror.is_telling {
@@ -88,7 +88,7 @@ impl Host {
     /// It has sent this choice up, and the answer may go to a twin.
     pub fn share(&mut self, choice: Choice, now: Instant) {
         // In a scope that is too slow for any lease, no twin could use that answer.
-        if self.rhythm.depth < LEASE / 2 {
+        if self.rhythm.depth < PATIENCE / 2 {
             (self.choice, self.outbox.due) = (Some(choice), now);
         }
     }
@@ -115,7 +115,7 @@ impl Host {
     /// While it alone is at work, they are worth no batch of their own.
     fn owe_courses(&mut self, by: Instant, now: Instant) {
         let at_work = self.twins_heard.iter().chain(self.twins_courses.front().map(|(came, _)| came));
-        let has_company = at_work.max().is_some_and(|&heard| now - heard < LEASE);
+        let has_company = at_work.max().is_some_and(|&heard| now - heard < PATIENCE);
         if has_company && !self.courses.is_empty() {
             self.outbox.due = self.outbox.due.min(by);
         }
@@ -123,7 +123,7 @@ impl Host {
 
     /// Those of the frames that its twins have sent within a lease, newest first.
     pub fn twins_courses(&self, now: Instant) -> Vec<(Instant, Arc<Course>)> {
-        self.twins_courses.iter().take_while(|(came, _)| now - *came < LEASE).cloned().collect()
+        self.twins_courses.iter().take_while(|(came, _)| now - *came < self.lease()).cloned().collect()
     }
 
     /// Takes what it now has from the parent. A new answer goes to the twins with the next batch.

@@ -27,7 +27,7 @@ use earliest::Earliest;
 use living::Life;
 pub use mirror::{Choice, Lineup, Mirror, Mirrored, Relayed};
 use mirror::{Choices, Outbox};
-use poletop_plan::{Lane, NodeId};
+use poletop_plan::{Lane, NodeId, Timing};
 pub use table::Gist;
 use table::Table;
 pub use wants::MirroredBands;
@@ -49,6 +49,7 @@ pub struct Family {
     /// The part's channel to its parent, and how far it is from the root.
     pub part: Channel,
     pub depth: Lane,
+    pub timing: Timing,
     pub me: NodeId,
     /// Its other hosts, best first, and how many of them are better than this one.
     pub twins: Vec<NodeId>,
@@ -150,10 +151,14 @@ pub struct Host {
 }
 
 impl Host {
+    fn lease(&self) -> Duration {
+        self.rhythm.timing.lease()
+    }
+
     pub fn new(family: Family, post: &impl Post) -> Host {
         let (now, count) = (post.now(), family.children.len());
         let ways = family.children.iter().filter_map(|child| Some((post.hop(*child.hosts.first()?), Duration::ZERO)));
-        let rhythm = Rhythm::at_root(ways, None, now);
+        let rhythm = Rhythm::at_root(family.timing, ways, None, now);
         let place = |child: &Member| Place {
             callers: 0..0,
             is_gateway: child.is_gateway,
@@ -163,7 +168,7 @@ impl Host {
             carrier: None,
             life: Life::NONE,
             had_no_frame: Instant::LONG_AGO,
-            wants: Wants::UNKNOWN,
+            wants: Wants::unknown(rhythm.timing.lease()),
             sent_news: Instant::LONG_AGO,
             called: Instant::NEVER,
         };
@@ -189,7 +194,7 @@ impl Host {
             answer: None,
             owes_answer: false,
             twins_answer: None,
-            parent_wants: Wants::UNKNOWN,
+            parent_wants: Wants::unknown(rhythm.timing.lease()),
             echoed_by: None,
             repeat_at: Instant::NEVER,
             has_told: false,
@@ -254,8 +259,8 @@ impl Host {
         self.table.forget(revoked, now);
         self.twins_courses.clear();
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
-        (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::UNKNOWN);
-        self.places.iter_mut().for_each(|place| place.wants = Wants::UNKNOWN);
+        (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::unknown(self.lease()));
+        self.places.iter_mut().for_each(|place| place.wants = Wants::unknown(self.rhythm.timing.lease()));
         self.withdraw();
         self.arm(0..self.callers.len(), now);
     }

@@ -1,10 +1,12 @@
 //! The newest frame of each child, whether it came directly or from a twin.
 
+use std::time::Duration;
+
 use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
 use crate::edge::{Favour, Heard, Rhythm};
-use crate::timing::{LEASE, LEAST_LIMIT, REPEAT};
+use crate::timing::{LEAST_LIMIT, REPEAT};
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -94,14 +96,17 @@ impl Table {
     }
 
     /// Whether it has been given up, and no lease can still rest on its readings.
-    pub fn is_done_without(&self, place: usize, now: Instant) -> bool {
-        self.has_given_up(place) && self.given_up(place).is_none_or(|(last, _)| now - last.frame.oldest >= LEASE)
+    pub fn is_done_without(&self, place: usize, lease: Duration, now: Instant) -> bool {
+        self.has_given_up(place) && self.given_up(place).is_none_or(|(last, _)| now - last.frame.oldest >= lease)
     }
 
     /// Until when outputs will put off doing without a child that has been given up.
     pub fn hoped_for_until(&self, place: usize, rhythm: &Rhythm) -> Option<Instant> {
         let (last, at) = self.given_up(place)?;
-        Some((*at + rhythm.longest_hold_up(self.lane.saturating_add(1))).min(last.frame.oldest + LEASE - REPEAT))
+        Some(
+            (*at + rhythm.longest_hold_up(self.lane.saturating_add(1)))
+                .min(last.frame.oldest + rhythm.timing.lease() - REPEAT),
+        )
     }
 
     /// The last frame of such a child, and when that went.

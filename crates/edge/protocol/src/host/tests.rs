@@ -56,6 +56,7 @@ impl Rig {
     fn new() -> Rig {
         let member = |id: NodeId| Member { position: id.0 as u32, hosts: vec![id], gateways: 1, is_gateway: true };
         let family = Family {
+            timing: poletop_plan::Timing::USUAL,
             me: NodeId(10),
             part: PART,
             depth: 1,

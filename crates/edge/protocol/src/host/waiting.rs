@@ -11,7 +11,7 @@ use super::{Gist, Host, Place, Post};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::{LATE, LEASE, LEAST_LIMIT, TICK};
+use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, TICK};
 
 /// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
 pub(super) const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
@@ -23,7 +23,7 @@ impl Host {
     pub fn need_until(&mut self, until: Instant, now: Instant) {
         let was_needed = now < self.needed_until;
         // A gateway that nobody has called, or mirrored, has had no reason to send.
-        if now < until && self.twins_heard.iter().chain([&self.needed_until]).all(|&time| now - time > LEASE) {
+        if now < until && self.twins_heard.iter().chain([&self.needed_until]).all(|&time| now - time > self.lease()) {
             self.expire(now);
             self.table.wait_for_missing(now, |place| self.places[place].is_gateway);
         }
@@ -42,7 +42,7 @@ impl Host {
         let (place, transit) = (&mut self.places[place], now - sender.sent);
         match age_ms.map(|millis| transit + Duration::from_millis(millis.into())) {
             _ if transit >= SLOWEST_NOTE => {}
-            Some(age) if age < LEASE => place.called = Instant::NEVER,
+            Some(age) if age < self.rhythm.timing.lease() => place.called = Instant::NEVER,
             _ => place.had_no_frame = now,
         }
     }
@@ -88,7 +88,7 @@ impl Host {
         if self.table.has_given_up(place) && self.places[place].called < Instant::NEVER {
             self.rhythm.limit
         } else {
-            LEASE
+            self.lease()
         }
     }
 
@@ -116,11 +116,11 @@ impl Host {
         let too_old = oldest.or(self.table.awaited_since(place)).unwrap_or(Instant::LONG_AGO) + self.rhythm.limit;
         let silent_from = self.silent_from(place).max(too_old);
         // It may have just started, or another of its hosts may be taking over. But it may never have a frame to give.
-        (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + LEASE)
+        (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE)
     }
 
     fn review(&mut self, place: usize, now: Instant) {
-        let lapses = self.table.held(place).map_or(Instant::NEVER, |held| held.frame.oldest + LEASE);
+        let lapses = self.table.held(place).map_or(Instant::NEVER, |held| held.frame.oldest + self.lease());
         self.table.review_at(place, self.missing_from(place).min(lapses).max(now));
     }
 
@@ -132,7 +132,7 @@ impl Host {
                 self.arm(self.places[place].callers.clone(), now);
                 continue;
             }
-            if self.table.held(place).is_some_and(|held| now - held.frame.oldest >= LEASE) {
+            if self.table.held(place).is_some_and(|held| now - held.frame.oldest >= self.lease()) {
                 self.table.drop_frame(place, now);
             }
             self.review(place, now);
@@ -164,7 +164,7 @@ impl Host {
             let is_current = !self.places[place].is_gateway || caller.takes_our_bands(held?.came);
             let hop = match caller.hop {
                 hop if is_current => hop.max(first),
-                hop if hop < SLOWEST_NOTE || held?.came - caller.heard < LEASE => first,
+                hop if hop < SLOWEST_NOTE || held?.came - caller.heard < self.lease() => first,
                 _ => TICK / 4,
             };
             Some((hop, held?.frame.descent()))

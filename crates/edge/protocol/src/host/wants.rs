@@ -1,11 +1,13 @@
 //! The bands that a neighbour has given to one host of a part. Each twin keeps a copy, and judges news by it.
 
+use std::time::Duration;
+
 use poletop_plan::Rows;
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
 use crate::edge::{Bands, Change};
-use crate::timing::{LEASE, TICK};
+use crate::timing::TICK;
 
 /// What a mirror says of them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,8 @@ impl MirroredBands {
 
 pub struct Wants {
     bands: Option<Bands>,
+    /// For how long they count.
+    lease: Duration,
     /// When this host last had word of them, and whether that was from the neighbour itself.
     heard: Instant,
     is_first_hand: bool,
@@ -36,13 +40,10 @@ pub struct Wants {
 }
 
 impl Wants {
-    pub const UNKNOWN: Wants = Wants {
-        bands: None,
-        heard: Instant::LONG_AGO,
-        is_first_hand: false,
-        is_outdated: false,
-        mirrored: (Instant::LONG_AGO, 0),
-    };
+    pub fn unknown(lease: Duration) -> Wants {
+        let (heard, mirrored) = (Instant::LONG_AGO, (Instant::LONG_AGO, 0));
+        Wants { bands: None, lease, heard, is_first_hand: false, is_outdated: false, mirrored }
+    }
 
     pub fn hear(&mut self, bands: Option<&Bands>, now: Instant) {
         if bands.is_some() {
@@ -65,7 +66,7 @@ impl Wants {
             return MirroredBands::Unknown;
         };
         let (at, digest) = self.mirrored;
-        if now - at < if digest == bands.digest() { LEASE * 2 } else { TICK * 3 } {
+        if now - at < if digest == bands.digest() { self.lease * 2 } else { TICK * 3 } {
             return MirroredBands::Digest(bands.digest());
         }
         self.mirrored = (now, bands.digest());
@@ -78,7 +79,7 @@ impl Wants {
     }
 
     pub fn bands(&self, now: Instant) -> Option<&Bands> {
-        self.bands.as_ref().filter(|_| now - self.heard < LEASE)
+        self.bands.as_ref().filter(|_| now - self.heard < self.lease)
     }
 
     /// What these rows are to the neighbour, whatever it holds. In doubt they are the greater change.

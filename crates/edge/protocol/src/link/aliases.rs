@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::edge::Channel;
-use crate::timing::LEASE;
+use crate::timing::LONGEST_LEASE;
 
-const MEMORY: Duration = LEASE.saturating_mul(3);
+const MEMORY: Duration = LONGEST_LEASE.saturating_mul(3);
 
 /// The channels on which one peer and this node have lately sent each other notes, in order of their aliases.
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Aliases {
     /// Notes that this node is sending on the channel. Gives its alias, if that will do.
     pub fn send(&mut self, channel: Channel, now: Instant) -> Option<u8> {
         let used = self.note(channel, now);
-        (now - used.heard < LEASE && now - used.shared >= MEMORY + LEASE).then_some(used.alias)
+        (now - used.heard < LONGEST_LEASE && now - used.shared >= MEMORY + LONGEST_LEASE).then_some(used.alias)
     }
 
     /// Notes that the peer has sent on it. The time of sending counts, since a note may have waited out a long pause of this node.
@@ -57,7 +57,7 @@ impl Aliases {
         let alias = alias_of(channel);
         let new = |shared| Used { alias, channel, heard: Instant::LONG_AGO, at: now, shared };
         let place = self.0.binary_search_by_key(&alias, |used| used.alias).unwrap_or_else(|_| {
-            self.0.retain(|used| now - used.at < MEMORY + LEASE);
+            self.0.retain(|used| now - used.at < MEMORY + LONGEST_LEASE);
             let place = self.0.partition_point(|used| used.alias < alias);
             self.0.insert(place, new(Instant::LONG_AGO));
             place
@@ -95,7 +95,7 @@ mod tests {
             let (from, longest) = (dice.usize(..2), if dice.u8(..50) == 0 { 9_000 } else { 300 });
             now = now + Duration::from_millis(dice.u64(..longest));
             for (_, to, channel, alias) in
-                flying.extract_if(.., |&mut (due, ..)| due <= now).filter(|it| now - it.0 < LEASE / 2)
+                flying.extract_if(.., |&mut (due, ..)| due <= now).filter(|it| now - it.0 < LONGEST_LEASE / 2)
             {
                 let end = &mut ends[to];
                 let Some(taken) = alias.map_or(Some(channel), |alias| end.channel_of(alias, now)) else {

@@ -16,7 +16,7 @@ use super::clock::PeerClock;
 use crate::Instant;
 use crate::budget::Budget;
 use crate::message::{Message, encode};
-use crate::timing::{LEASE, TICK};
+use crate::timing::{PATIENCE, TICK};
 
 /// Leaves room in a datagram for its stamp and the fragment's own header.
 pub const PIECE: usize = super::MAX_PLAIN - 32;
@@ -271,7 +271,7 @@ impl Incoming {
 
 impl Partial {
     fn expires(&self) -> Instant {
-        self.heard + if self.is_urgent { LEASE } else { LIFE }
+        self.heard + if self.is_urgent { PATIENCE } else { LIFE }
     }
 
     fn next_ask(&self, timeout: Duration) -> Instant {

@@ -12,7 +12,7 @@ use super::clock::Sample;
 use crate::Instant;
 use crate::budget::Budget;
 use crate::edge::{Peers, Queue};
-use crate::timing::{CALL_LIFE, LATE, LEASE, OVERLOADED, RESERVE, STRAIN};
+use crate::timing::{CALL_LIFE, LATE, OVERLOADED, PATIENCE, RESERVE, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
 const LATE_IN_A_ROW: u8 = 3;
@@ -132,7 +132,7 @@ impl Load {
                 self.strain(now, now - due);
                 self.queued_until = now + STRAIN;
                 if now - due >= SHORT_QUEUE {
-                    self.overloaded_until = now + LEASE;
+                    self.overloaded_until = now + PATIENCE;
                 }
             }
         }
@@ -186,8 +186,8 @@ impl Load {
     /// is of no use anyway.
     fn note_wait(&mut self, now: Instant, from: NodeId, is_gateway: bool, Sample { took, quickest, .. }: Sample) {
         let (queue, [any, long]) = (self.queue(now), &mut self.queued[usize::from(is_gateway)]);
-        any.note(from, took > (quickest * 2 + SHORT_QUEUE).min(LEASE / 2));
-        long.note(from, took > (quickest + LONG_QUEUE).min(LEASE / 2));
+        any.note(from, took > (quickest * 2 + SHORT_QUEUE).min(PATIENCE / 2));
+        long.note(from, took > (quickest + LONG_QUEUE).min(PATIENCE / 2));
         if any.is_telling(QUEUED_IN_A_ROW, queue != Queue::None) {
             self.queued_until = now + STRAIN;
             // It drains as soon as less is sent, and would fill again at once. A lease on a long link hangs on its copies.
@@ -196,11 +196,11 @@ impl Load {
                 if now >= self.narrow_until {
                     self.has_relapsed = now - self.narrow_until < NARROW / 4;
                 }
-                self.narrow_until = now + if self.has_relapsed { NARROW } else { LEASE * 2 };
+                self.narrow_until = now + if self.has_relapsed { NARROW } else { PATIENCE * 2 };
             }
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
-            (self.overloaded_until, self.long_queue_at, self.quickest) = (now + LEASE, now, quickest);
+            (self.overloaded_until, self.long_queue_at, self.quickest) = (now + PATIENCE, now, quickest);
         } else if took < SHORT_QUEUE {
             self.long_queue_at = Instant::LONG_AGO;
         }
@@ -212,7 +212,7 @@ impl Load {
     }
 
     fn note_delay(&mut self, now: Instant, delay: Duration) {
-        self.drained = self.drained.max(now + (delay * 2).min(LEASE));
+        self.drained = self.drained.max(now + (delay * 2).min(PATIENCE));
     }
 
     /// How much longer than usual a reply may take. It is twice the worst recent delay, and runs down with the clock.
@@ -246,7 +246,7 @@ impl Load {
 
     /// Whether round trips have lately shown a long queue.
     pub fn was_overloaded(&self, now: Instant) -> bool {
-        now - self.long_queue_at < LEASE * 2
+        now - self.long_queue_at < PATIENCE * 2
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {
@@ -291,9 +291,9 @@ mod tests {
     #[test]
     fn what_has_waited_out_a_pause_strains_a_node_only_for_a_moment_unless_pauses_come_often() {
         let mut load = Load::NONE;
-        for (now, is_strained) in [(NOW, false), (NOW + LEASE * 2, true)] {
-            load.note_turn(now, now - LEASE);
-            (0..10).for_each(|from| load.note_datagram(now, NodeId(from), now - LEASE, LATE));
+        for (now, is_strained) in [(NOW, false), (NOW + PATIENCE * 2, true)] {
+            load.note_turn(now, now - PATIENCE);
+            (0..10).for_each(|from| load.note_datagram(now, NodeId(from), now - PATIENCE, LATE));
             assert_eq!([now, now + BACKLOG].map(|time| load.is_strained(time)), [true, is_strained]);
         }
     }
@@ -308,12 +308,12 @@ mod tests {
             }
             load.queue(now)
         };
-        assert_eq!(after(NOW, 1, LEASE), Queue::None);
+        assert_eq!(after(NOW, 1, PATIENCE), Queue::None);
         assert_eq!(after(NOW, 2, LATE), Queue::Short);
-        assert_eq!(after(NOW, 2, LEASE), Queue::Long);
+        assert_eq!(after(NOW, 2, PATIENCE), Queue::Long);
         assert_eq!(after(NOW + STRAIN, 2, LATE), Queue::Long);
-        assert_eq!(after(NOW + LEASE, 2, LATE / 8), Queue::Long);
-        assert_eq!(after(NOW + STRAIN + LEASE, 2, LATE / 8), Queue::None);
+        assert_eq!(after(NOW + PATIENCE, 2, LATE / 8), Queue::Long);
+        assert_eq!(after(NOW + STRAIN + PATIENCE, 2, LATE / 8), Queue::None);
     }
 
     #[test]
@@ -325,18 +325,18 @@ mod tests {
         };
         let mut load = Load::NONE;
         load.note_turn(NOW, NOW - LATE);
-        let spans = [0, 1, 2, 5, 50].map(|leases| spared_for(&mut load, NOW + LEASE * leases));
-        assert_eq!(spans, [Duration::ZERO, LEASE * 2, LEASE * 2, NARROW, LEASE * 2]);
+        let spans = [0, 1, 2, 5, 50].map(|leases| spared_for(&mut load, NOW + PATIENCE * leases));
+        assert_eq!(spans, [Duration::ZERO, PATIENCE * 2, PATIENCE * 2, NARROW, PATIENCE * 2]);
     }
 
     #[test]
     fn late_replies_from_one_gateway_stretch_no_timeout_until_another_is_late_too() {
-        let late = Sample { took: LEASE, mean: LATE / 8, timeout: LATE / 4, late: LATE, quickest: LATE / 8 };
+        let late = Sample { took: PATIENCE, mean: LATE / 8, timeout: LATE / 4, late: LATE, quickest: LATE / 8 };
         let mut load = Load::NONE;
         (0..10).for_each(|_| load.note_round_trip(NOW, NodeId(1), true, late));
         assert_eq!(load.queueing(NOW), Duration::ZERO);
         load.note_round_trip(NOW, NodeId(2), true, late);
-        assert_eq!(load.queueing(NOW), LEASE);
+        assert_eq!(load.queueing(NOW), PATIENCE);
     }
 
     #[test]

@@ -9,15 +9,15 @@ use poletop_plan::NodeId;
 
 use super::Links;
 use crate::Instant;
-use crate::timing::{LEASE, TICK};
+use crate::timing::{LONGEST_LEASE, TICK};
 
 const MOST_LEAPERS: usize = 8;
 
 impl Links {
     /// Whether it has lately leapt ahead. A small leap counts only if it came with a date in our future, since links often become a little quicker.
     fn has_leapt(&self, peer: NodeId) -> bool {
-        let was_wrong = self.connection(peer).is_some_and(|it| self.now - it.clock.was_wrong < LEASE);
-        was_wrong || self.rise_of(peer, self.now - LEASE) >= TICK
+        let was_wrong = self.connection(peer).is_some_and(|it| self.now - it.clock.was_wrong < LONGEST_LEASE);
+        was_wrong || self.rise_of(peer, self.now - LONGEST_LEASE) >= TICK
     }
 
     /// This peer has just been heard.
@@ -36,12 +36,12 @@ impl Links {
     /// This is called only after a contradiction, since links that have merely become quicker make peers leap too.
     pub(super) fn allow_for_loss(&mut self) {
         let now = self.now;
-        if self.lost_since(now - LEASE).is_zero() {
+        if self.lost_since(now - LONGEST_LEASE).is_zero() {
             return;
         }
         // A peer knows of no time from before its handshake.
         let clocks = self.peers.values().filter_map(|peer| Some(&peer.connection.as_ref()?.clock));
-        let starts = clocks.map(|clock| (clock.known_from() - clock.round_trip()).max(now - LEASE));
+        let starts = clocks.map(|clock| (clock.known_from() - clock.round_trip()).max(now - LONGEST_LEASE));
         let losses = Vec::from_iter(starts.map(|then| (self.lost_since(then), then)));
         let connections = self.peers.values_mut().filter_map(|peer| peer.connection.as_mut());
         for (connection, (lost, then)) in connections.zip(losses) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Child, Unechoed};
 use crate::edge::{Favour, Heard, Post, Schedule};
-use crate::timing::{LEASE, RETRY, TICK};
+use crate::timing::{RETRY, TICK};
 use crate::{Frame, Instant, Places};
 
 /// By this long after their links have come back, its siblings have each had two tries.
@@ -18,7 +18,7 @@ impl Child {
         }
         // Leases still rest on the fuller answer, and one that is late can still renew them.
         let renews = |fuller: &Frame| {
-            post.now() - fuller.oldest < LEASE
+            post.now() - fuller.oldest < self.timing.lease()
                 && new.frame.oldest > fuller.oldest + TICK / 4
                 && new.frame.fullness_beside(fuller).is_ge()
         };
@@ -47,7 +47,7 @@ impl Child {
 
     /// Holds an answer that [`Child::hear`] has given.
     pub fn take(&mut self, answer: Heard) {
-        if answer.frame.oldest >= (self.answers_oldest() + TICK / 4).max(answer.came - LEASE) {
+        if answer.frame.oldest >= (self.answers_oldest() + TICK / 4).max(answer.came - self.timing.lease()) {
             self.answered = answer.came;
         }
         let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
@@ -84,7 +84,7 @@ impl Child {
 
     /// Whether this answer does without a site that has not been given up. Its maker may then only be cut off.
     pub fn is_disputed(&self, answer: &Heard, now: Instant) -> bool {
-        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && now - it.came < LEASE;
+        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && now - it.came < self.timing.lease();
         let is_parent_given_up = answer.frame.unreached >= Frame::ORPHANED && self.are_enough(&self.orphans);
         self.widest.as_ref().is_some_and(is_wider) && !is_parent_given_up
     }

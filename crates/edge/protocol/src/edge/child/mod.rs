@@ -13,14 +13,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, Timing};
 use smallvec::SmallVec;
 
 use super::{
     Awaiting, Banding, Change, Channel, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
 };
 use crate::link::Sender;
-use crate::timing::{CALL_LIFE, LACK_LIFE, LEASE, TICK};
+use crate::timing::{CALL_LIFE, LACK_LIFE, PATIENCE, TICK};
 use crate::{Frame, Instant};
 
 type Ranks = SmallVec<[usize; 4]>;
@@ -66,6 +66,7 @@ impl Called {
 pub struct Child {
     channel: Channel,
     role: Role,
+    timing: Timing,
     /// The parent's hosts, best first. A host's place here is its *rank*.
     hosts: Vec<NodeId>,
     /// The rank of the best host that has echoed its latest frames.
@@ -113,7 +114,7 @@ pub struct Child {
     repeats: u32,
     /// The last frame that went other than in reply to a call.
     sent: Option<Arc<Frame>>,
-    /// The number of that note, and each note of the last lease, newest first.
+    /// The number of that note, and each recent note, newest first.
     number: u8,
     notes: VecDeque<Sent>,
     /// When that note said that the next would be sent.
@@ -147,10 +148,11 @@ pub struct Child {
 }
 
 impl Child {
-    pub fn new(channel: Channel, hosts: Vec<NodeId>, role: Role) -> Child {
+    pub fn new(channel: Channel, hosts: Vec<NodeId>, role: Role, timing: Timing) -> Child {
         Child {
             channel,
             role,
+            timing,
             called: vec![Called::NEVER; hosts.len()],
             moved: Instant::LONG_AGO,
             hosts,
@@ -278,7 +280,7 @@ impl Child {
             self.hear_echo(rank, echo, &schedule, post);
         }
         if let Some(terms) = down.terms.filter(|_| rank == self.chosen || self.rhythm.is_none()) {
-            self.rhythm = Some(Rhythm::from_terms(terms, sender.sent));
+            self.rhythm = Some(Rhythm::from_terms(terms, self.timing, sender.sent));
             if let Some(sent) = self.sent.as_ref().filter(|_| self.role == Role::Gateway) {
                 self.due =
                     self.due.min((sent.oldest + self.schedule(post).renewal).max(self.sent_at() + schedule.soonest()));
@@ -289,7 +291,7 @@ impl Child {
             self.change = if note.bands.is_some() { self.compare() } else { self.change };
         }
         if down.is_call && !self.callers.contains(&rank) {
-            self.called[rank] = Called { at: now, is_again: now - self.called[rank].at < LEASE };
+            self.called[rank] = Called { at: now, is_again: now - self.called[rank].at < PATIENCE };
             self.callers.push(rank);
         }
         self.awaiting.hear(&note, sender);

@@ -7,7 +7,7 @@ use super::timers::Timer;
 use super::{Change, Child, Ranks, Role, Sent, Unechoed};
 use crate::edge::schedule::COPY_GAP;
 use crate::edge::{Dated, Header, Kind, Note, Post, Schedule, Span, Up};
-use crate::timing::{CALL_LIFE, LEASE, PACE, SOONEST, TICK};
+use crate::timing::{CALL_LIFE, PACE, PATIENCE, SOONEST, TICK};
 use crate::{Frame, Instant};
 
 impl Child {
@@ -139,7 +139,7 @@ impl Child {
         // The next beat that is a tick away, unless that is too late for this frame or would bring no fresher one.
         let beat = self.rhythm.map_or(Instant::NEVER, |rhythm| rhythm.beat_after(now + PACE));
         let renewal = frame.oldest + schedule.renewal;
-        let gain = self.sent.as_ref().map_or(Duration::ZERO, |sent| frame.oldest - sent.oldest).min(LEASE / 2);
+        let gain = self.sent.as_ref().map_or(Duration::ZERO, |sent| frame.oldest - sent.oldest).min(PATIENCE / 2);
         self.repeats = self.repeats.max((gain.as_millis() / PACE.as_millis()) as u32).saturating_sub(1);
         let promised = self.due;
         self.due = match self.role {
@@ -154,7 +154,7 @@ impl Child {
             // This is not yet the frame that was promised.
             self.due = self.due.min(promised);
         }
-        self.notes.retain(|note| now - note.at < LEASE);
+        self.notes.retain(|note| now - note.at < PATIENCE);
         self.notes.push_front(Sent {
             at: now,
             chosen: self.chosen,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Change, Child, Role};
 use crate::edge::{Awaiting, Peers, Post, Queue, Rhythm, Schedule};
-use crate::timing::{LEASE, PACE, RETRY, SECOND_OPINION, SOONEST, TICK};
+use crate::timing::{PACE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
 /// Every reason to send. Of those that are due, the first counts.
@@ -46,7 +46,7 @@ impl Child {
 
     /// Its hosts'. Until one has told it, it takes them for the root.
     pub fn rhythm(&self, post: &impl Post) -> Rhythm {
-        self.rhythm.unwrap_or_else(|| Rhythm::at_root([self.way(post)].into_iter(), None, post.now()))
+        self.rhythm.unwrap_or_else(|| Rhythm::at_root(self.timing, [self.way(post)].into_iter(), None, post.now()))
     }
 
     /// What an aggregator works to, as a host of its own children, once a host has told it.
@@ -82,7 +82,8 @@ impl Child {
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
                 let partial = self.answer.as_ref().filter(|it| it.frame.partial != Places::default());
                 let is_disputed = partial.is_some_and(|it| self.is_disputed(it, next_try));
-                let is_in_doubt = is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + LEASE);
+                let is_in_doubt =
+                    is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + self.timing.lease());
                 // Every gateway of the scope asks at once.
                 let gap = if self.role == Role::Gateway { SECOND_OPINION } else { Duration::ZERO };
                 let second_opinion = if is_in_doubt { self.tried + gap } else { Instant::NEVER };
@@ -134,7 +135,7 @@ impl Child {
 
     /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom, unless it has news.
     pub(super) fn asks_in_vain(&self) -> bool {
-        self.sent_at() - self.answered >= LEASE && !self.is_retiring
+        self.sent_at() - self.answered >= self.timing.lease() && !self.is_retiring
     }
 
     fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {

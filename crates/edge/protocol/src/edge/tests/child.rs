@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, PlanName};
+use poletop_plan::{NodeId, PlanName, Timing};
 use smallvec::smallvec;
 
 use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
 use crate::link::Sender;
-use crate::timing::{LATE, LEASE, RETRY, TICK};
+use crate::timing::{LATE, RETRY, TICK};
 use crate::{Frame, Instant, Stir};
 
 const HOP: Duration = Duration::from_millis(50);
@@ -84,13 +84,13 @@ impl Rig {
     /// It has been calm for some seconds.
     fn new() -> Rig {
         let mut rig = Rig {
-            child: Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Gateway),
+            child: Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Gateway, Timing::USUAL),
             wire: Wire { now: Instant(0), hop: HOP, full_from: LATE, sent: Vec::new() },
             hosts: [Host::Well; 4],
             change: Stir::default(),
             period: TICK,
             stir: Stir::default(),
-            rhythm: Rhythm::at_root([(HOP, Duration::ZERO)].into_iter(), None, Instant(0)),
+            rhythm: Rhythm::at_root(Timing::USUAL, [(HOP, Duration::ZERO)].into_iter(), None, Instant(0)),
             replies: Vec::new(),
             last_replies: Default::default(),
             oldest_answer: Duration::ZERO,
@@ -166,9 +166,9 @@ fn no_lease_ends_whenever_three_hosts_die_and_the_first_is_soon_found_again() {
         rig.run(STEP * phase);
         rig.hosts[..3].fill(Host::Dead);
         rig.run(SECOND * 5);
-        assert!(rig.oldest_answer < LEASE, "in phase {phase}");
+        assert!(rig.oldest_answer < Timing::USUAL.lease(), "in phase {phase}");
         rig.hosts.fill(Host::Well);
-        rig.run(LEASE);
+        rig.run(Timing::USUAL.lease());
         assert_eq!(rig.child.host(), Some(NodeId(0)));
     }
 }
@@ -183,7 +183,7 @@ fn a_busy_child_leaves_a_host_that_is_dead_or_deaf_at_the_first_echo_that_it_mis
             rig.hosts[0] = host;
             rig.run(TICK + rig.child.schedule(&rig.wire).patience + HOP + STEP);
             assert_eq!(rig.child.host(), Some(NodeId(1)), "in phase {phase}");
-            rig.run(LEASE * 2);
+            rig.run(Timing::USUAL.lease() * 2);
             assert_eq!(rig.child.host(), Some(NodeId(1)), "in phase {phase}");
         }
     }
@@ -194,7 +194,7 @@ fn a_child_whose_hosts_are_all_dead_sends_about_two_packets_a_tick_and_soon_find
     for (phase, rank) in (0..120).zip((0..4).cycle()) {
         let mut rig = Rig::new();
         rig.hosts.fill(Host::Dead);
-        rig.run(LEASE * 3 + STEP * phase);
+        rig.run(Timing::USUAL.lease() * 3 + STEP * phase);
         let notes = rig.run(SECOND * 10);
         assert!(notes.iter().sum::<usize>() <= 110, "{notes:?}");
         rig.hosts[rank] = Host::Well;
@@ -230,7 +230,7 @@ fn fewest_hosts_tried(queue: Duration) -> usize {
         while !rig.replies.is_empty() {
             rig.step();
         }
-        let left = rig.child.answer().unwrap().frame.oldest + LEASE - rig.wire.now;
+        let left = rig.child.answer().unwrap().frame.oldest + Timing::USUAL.lease() - rig.wire.now;
         rig.run(left).iter().filter(|&&notes| notes > 0).count()
     });
     tried.min().unwrap()
@@ -241,7 +241,7 @@ fn a_long_link_carries_each_frame_to_every_host_and_one_that_may_be_full_is_spar
     let hop = Duration::from_millis(700);
     let [long, full] = [LATE * 2, LATE].map(|full_from| {
         let mut rig = Rig::new();
-        rig.rhythm = Rhythm::at_root([(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
+        rig.rhythm = Rhythm::at_root(Timing::USUAL, [(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
         (rig.wire.hop, rig.wire.full_from, rig.hosts) = (hop, full_from, [Host::Slow(hop); 4]);
         rig.run(SECOND * 3);
         let notes = rig.run(SECOND * 10);
@@ -256,8 +256,16 @@ fn a_long_link_carries_each_frame_to_every_host_and_one_that_may_be_full_is_spar
 #[test]
 fn a_few_slow_gateways_hear_in_time_that_a_sibling_has_been_given_up() {
     for slow in [300, 530, 700].map(Duration::from_millis) {
-        let rhythm = Rhythm::at_root([HOP, HOP, slow].map(|hop| (hop, Duration::ZERO)).into_iter(), None, Instant(0));
-        assert!(rhythm.limit + slow <= LEASE && rhythm.of_child(slow, Duration::ZERO).late + TICK <= LEASE);
+        let rhythm = Rhythm::at_root(
+            Timing::USUAL,
+            [HOP, HOP, slow].map(|hop| (hop, Duration::ZERO)).into_iter(),
+            None,
+            Instant(0),
+        );
+        assert!(
+            rhythm.limit + slow <= Timing::USUAL.lease()
+                && rhythm.of_child(slow, Duration::ZERO).late + TICK <= Timing::USUAL.lease()
+        );
     }
 }
 
@@ -275,12 +283,12 @@ fn a_new_list_of_hosts_keeps_only_the_answer_of_one_that_stays() {
 
 #[test]
 fn a_host_that_is_slow_or_has_no_answer_costs_no_lease() {
-    for (phase, host) in (0..220).zip([Host::Slow(LEASE), Host::Blank].into_iter().cycle()) {
+    for (phase, host) in (0..220).zip([Host::Slow(Timing::USUAL.lease()), Host::Blank].into_iter().cycle()) {
         let mut rig = Rig::new();
         rig.run(STEP * phase);
         rig.hosts[0] = host;
         rig.run(SECOND * 10);
-        assert!(rig.oldest_answer < LEASE, "in phase {phase}");
+        assert!(rig.oldest_answer < Timing::USUAL.lease(), "in phase {phase}");
         assert_eq!(rig.child.host(), Some(NodeId(1)));
     }
 }
@@ -326,12 +334,12 @@ fn a_child_whose_hosts_are_all_dead_costs_little_and_finds_any_that_returns() {
     for (phase, change) in (0..100).zip([0, 1, 1].into_iter().cycle()) {
         let mut rig = Rig::new();
         (rig.change, rig.hosts) = (Stir { news: 0, moves: change }, [Host::Dead; 4]);
-        rig.run(LEASE * 3 + STEP * phase);
+        rig.run(Timing::USUAL.lease() * 3 + STEP * phase);
         let notes = rig.run(RETRY * 40);
         assert!(notes.iter().all(|&notes| notes <= 41), "{notes:?}");
         rig.hosts[phase as usize % 4] = Host::Well;
         rig.run(RETRY + HOP + STEP);
-        assert!(rig.wire.now - rig.child.answer().unwrap().frame.oldest < LEASE, "in phase {phase}");
+        assert!(rig.wire.now - rig.child.answer().unwrap().frame.oldest < Timing::USUAL.lease(), "in phase {phase}");
     }
 }
 
@@ -339,7 +347,7 @@ fn a_child_whose_hosts_are_all_dead_costs_little_and_finds_any_that_returns() {
 fn a_retiring_child_sends_only_while_it_is_called() {
     let mut rig = Rig::new();
     rig.child.set_retiring(true);
-    rig.run(LEASE);
+    rig.run(Timing::USUAL.lease());
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
     let sender = Sender { id: NodeId(2), is_gateway: false, boot: 1, sent: rig.wire.now };
     let call = Note::new(CHANNEL, Header::Down(Down { is_call: true, ..Down::default() }), None);
@@ -350,7 +358,7 @@ fn a_retiring_child_sends_only_while_it_is_called() {
     assert_eq!(rig.run(TICK), [0; 4]);
     rig.replies.push((rig.wire.now, sender, call));
     assert_eq!(rig.run(STEP), [0, 0, 1, 0]);
-    rig.run(LEASE);
+    rig.run(Timing::USUAL.lease());
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
 }
 
@@ -373,7 +381,7 @@ fn a_frame_is_dated_no_later_than_its_sender_says_even_if_that_clock_is_slow() {
 fn a_frame_that_was_overtaken_is_dropped_unless_its_sender_has_restarted() {
     let mut rig = Rig::new();
     rig.hosts.fill(Host::Dead);
-    rig.run(LEASE);
+    rig.run(Timing::USUAL.lease());
     assert_eq!([1, 2].map(|boot| hear_from_the_first(&mut rig, boot, 1, 0).is_some()), [false, true]);
 }
 
@@ -390,7 +398,10 @@ fn an_answer_without_a_site_is_disputed_until_a_second_host_agrees_or_a_lease_ha
     hear(&mut child, 0, &Frame::empty(1 << 39, now));
     hear(&mut child, 0, &short);
     hear(&mut child, 0, &short);
-    assert!(child.is_disputed(&answer, now + LEASE - STEP) && !child.is_disputed(&answer, now + LEASE));
+    assert!(
+        child.is_disputed(&answer, now + Timing::USUAL.lease() - STEP)
+            && !child.is_disputed(&answer, now + Timing::USUAL.lease())
+    );
     hear(&mut child, 1, &short);
     assert!(!child.is_disputed(&answer, now));
 }
