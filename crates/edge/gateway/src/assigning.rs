@@ -8,8 +8,8 @@ use poletop_plan::{
 };
 use poletop_protocol::message::{Age, Narrowing};
 
+use crate::authority::Right;
 use crate::leaf::Leaf;
-use crate::outputs::Right;
 use crate::{Gateway, rollout};
 
 fn outputs_of(assignment: &Assignment) -> impl Iterator<Item = &Output> {

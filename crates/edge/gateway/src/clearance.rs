@@ -13,7 +13,7 @@ use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Question
 use poletop_protocol::timing::LONGEST_LEASE;
 
 use crate::Instant;
-use crate::outputs::Grant;
+use crate::grant::Grant;
 use crate::outside::Outside;
 
 /// A shorter one comes of lost packets, and would be twice as long if it had to wait.

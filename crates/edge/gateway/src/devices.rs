@@ -7,7 +7,7 @@ use poletop_protocol::leaf::Values;
 use poletop_protocol::{LogicalClock, Reading};
 
 use crate::Instant;
-use crate::kept::rows::Rows;
+use crate::kept_rows::Rows;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::recent::Stay;

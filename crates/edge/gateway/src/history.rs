@@ -8,14 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::Revision;
 use poletop_plan::overrides::Override;
-use poletop_plan::{Ranges, Revision};
 use poletop_protocol::Reason;
 use poletop_protocol::history::{
     Control, Cursor, HeldBackSummary, InputName, InputSummary, OutputSummary, OverrideSummary, PERIODS_KEPT, Pace,
     Page, Period, Spread, USUAL_PERIOD,
 };
-use poletop_protocol::leaf::Values;
 use poletop_protocol::message::encode;
 use poletop_protocol::timing::PATIENCE;
 
@@ -23,7 +22,7 @@ use crate::Instant;
 use crate::backlog::{Backlog, first_few};
 use crate::devices::Devices;
 use crate::inspect::Inspection;
-use crate::sensors::Columns;
+use crate::tally::{Tally, rounded_ms};
 
 /// A question shows only that the period before was collected. So more than this many mean that a round has been missed.
 const USUALLY_UNCOLLECTED: usize = 2;
@@ -33,10 +32,6 @@ const LONGEST_DELAY_MS: i64 = 3_000;
 const SET_BACK_AFTER: Duration = Duration::from_secs(10);
 /// More than a crystal gains in a minute.
 const DRIFT_MS: i64 = 20;
-/// A sample stands for no longer than this. Slow equipment still has its energy counted.
-const LONGEST_STAND: Duration = Duration::from_secs(5);
-/// Of one input in one period. Time with any further set of columns is a gap.
-const MOST_SETS_OF_COLUMNS: usize = 6;
 /// Of those that one period names. Each can take 300 bytes.
 const MOST_OVERRIDES: usize = 8;
 
@@ -66,31 +61,6 @@ pub struct History {
     pub backlog: Backlog,
 }
 
-/// One value over time.
-#[derive(Clone, Copy, Default)]
-struct Tally {
-    /// The least and the most.
-    range: Option<(Number, Number)>,
-    /// Millionths times microseconds.
-    area: i128,
-    time: Duration,
-}
-
-/// The columns of an input that the program reads, and their ranges, if it has any.
-pub type Declared = Option<(Columns, Ranges)>;
-
-/// One input since the period began.
-#[derive(Default)]
-pub struct InputTally {
-    /// The last sample, which stands until the next is taken.
-    standing: Option<(Instant, Columns, Values)>,
-    /// For each set of columns that its samples have had, since equipment may leave a column out for a while. Those that
-    /// are within their ranges are kept apart from the rest, so that a wild value does not spoil their mean.
-    tallies: Vec<(Columns, bool, Vec<Tally>)>,
-    pub declared: Declared,
-    has_gap: bool,
-}
-
 #[derive(Clone, Default)]
 struct OutputTally {
     values: Tally,
@@ -107,73 +77,6 @@ impl OutputTally {
         let in_failsafe = self.times[Control::Failsafe.place()] + self.times[Control::Lapsed.place()];
         let (&reason, _) = self.held_back.iter().max_by_key(|&(_, time)| time)?;
         (self.held_back.values().sum::<Duration>() * 2 > in_failsafe).then_some(reason)
-    }
-}
-
-impl Tally {
-    /// The value was this for so long.
-    fn add(&mut self, value: Number, time: Duration) {
-        self.range = Some(self.range.map_or((value, value), |(least, most)| (least.min(value), most.max(value))));
-        self.area += i128::from(value.millionths()) * time.as_micros() as i128;
-        self.time += time;
-    }
-
-    fn ms(&self) -> u32 {
-        rounded_ms(self.time)
-    }
-
-    fn spread(&self) -> Option<Spread> {
-        let (least, most) = self.range?;
-        let mean = self.area.checked_div(self.time.as_micros() as i128).and_then(|it| Number::from_millionths(it).ok());
-        Some(Spread { least, mean: mean.unwrap_or(least), most })
-    }
-}
-
-impl InputTally {
-    pub fn of(declared: Declared) -> InputTally {
-        InputTally { declared, ..InputTally::default() }
-    }
-
-    fn is_in_range(&self, columns: &Columns, values: &[Number]) -> bool {
-        let declared = self.declared.iter().flat_map(|(names, ranges)| names.iter().zip(ranges.iter()));
-        declared
-            .filter_map(|(name, range)| Some(((*range)?, values[columns.iter().position(|it| it == name)?])))
-            .all(|(range, value)| range.contains(value))
-    }
-
-    /// If the last sample stood too long before this one, nobody knows what happened in between. It `is_late` if
-    /// the last no longer counted as a reading by then.
-    pub fn add(&mut self, taken: Instant, is_late: bool, columns: &Columns, values: &[Number]) {
-        let last = self.standing.replace((taken, columns.clone(), values.into()));
-        let Some((since, columns, values)) = last.filter(|(since, ..)| taken - *since <= LONGEST_STAND) else {
-            return self.has_gap = true;
-        };
-        let is_in_range = self.is_in_range(&columns, &values);
-        let at =
-            self.tallies.iter().position(|it| it.0 == columns && it.1 == is_in_range).unwrap_or(self.tallies.len());
-        self.has_gap |= is_late || at == MOST_SETS_OF_COLUMNS;
-        if at == self.tallies.len() && at < MOST_SETS_OF_COLUMNS {
-            self.tallies.push((columns, is_in_range, vec![Tally::default(); values.len()]));
-        }
-        let tallies = self.tallies.get_mut(at).into_iter().flat_map(|(.., tallies)| tallies);
-        tallies.zip(values).for_each(|(tally, value)| tally.add(value, taken - since));
-    }
-
-    /// Ends a period, with a summary for each set of columns. That of the reading that it ends with comes last.
-    pub fn close(&mut self, columns: &Columns, last: Option<Values>) -> Vec<(Columns, InputSummary)> {
-        let has_gap = std::mem::replace(&mut self.has_gap, last.is_none()) || last.is_none();
-        let summary = |tallies: &[Tally]| InputSummary {
-            covered_ms: tallies.first().map_or(0, Tally::ms),
-            spreads: tallies.iter().filter_map(Tally::spread).collect(),
-            has_gap,
-            ..InputSummary::default()
-        };
-        let present = self.tallies.iter().position(|(known, ..)| known == columns).map(|at| self.tallies.remove(at).2);
-        let mut summaries: Vec<_> = self.tallies.drain(..).map(|(columns, _, it)| (columns, summary(&it))).collect();
-        if present.is_some() || last.is_some() {
-            summaries.push((columns.clone(), InputSummary { last, ..summary(&present.unwrap_or_default()) }));
-        }
-        summaries
     }
 }
 
@@ -367,16 +270,14 @@ fn ms(time: Instant) -> i64 {
     time.0.div_euclid(1_000)
 }
 
-fn rounded_ms(time: Duration) -> u32 {
-    u32::try_from((time.as_micros() + 500) / 1_000).unwrap_or(u32::MAX)
-}
-
 #[cfg(test)]
 mod tests {
     use poletop_plan::DeviceName;
 
     use super::*;
     use crate::backlog::PAGE_BYTES;
+    use crate::recent::Columns;
+    use crate::tally::InputTally;
 
     const BOOT: u32 = 7;
 
@@ -391,7 +292,7 @@ mod tests {
         fn new() -> Rig {
             Rig {
                 history: History::new(Instant(0), BOOT.into()),
-                devices: Devices::new(crate::kept::rows::Rows::new(&[], 0), Instant(0)),
+                devices: Devices::new(crate::kept_rows::Rows::new(&[], 0), Instant(0)),
                 now: Instant(0),
             }
         }

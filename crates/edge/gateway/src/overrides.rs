@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Subject};
 use poletop_plan::evidence::{Evidence, Standing};

@@ -11,7 +11,8 @@ use poletop_protocol::past::{THREE_MOMENTS, TOGETHER};
 use poletop_protocol::timing::REMEMBERED;
 
 use crate::Instant;
-use crate::sensors::Columns;
+
+pub type Columns = Arc<[Arc<str>]>;
 
 /// Since when a reading had these values, or was missing.
 pub type Stay = (Instant, Option<Values>);

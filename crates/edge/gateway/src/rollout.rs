@@ -15,6 +15,8 @@ use crate::Instant;
 
 /// From the assignment to the deadline, unless the change has been long on its way.
 pub const ROLLOUT: Duration = Duration::from_millis(3_500);
+/// How long the leaf of an old plan is kept after it was last used. It is wanted beyond this only by outputs that are on it.
+pub const OVERLAP: Duration = Duration::from_secs(30);
 /// For that way and the rollout together, if that leaves the rollout its [`SHORTEST`].
 const USUAL: Duration = Duration::from_secs(4);
 /// A new plan waits almost 2 s for a dead gateway before it first answers.

@@ -16,8 +16,8 @@ use poletop_protocol::timing::{PATIENCE, READING_LIFE, SLOW_READING_LIFE, readin
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
-use crate::history::{Declared, InputTally};
-use crate::recent::{Recent, Stay};
+use crate::recent::{Columns, Recent, Stay};
+use crate::tally::{Declared, InputTally};
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
 const MOST_SENSORS: usize = 1_024;
@@ -65,8 +65,6 @@ pub struct Sensors {
     /// Counts samples, so that a leaf can tell whether there have been any.
     pub edition: u64,
 }
-
-pub type Columns = Arc<[Arc<str>]>;
 
 struct Sensor {
     columns: Columns,

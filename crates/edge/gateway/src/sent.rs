@@ -21,7 +21,7 @@ use poletop_plan::write::{Delivery, Earlier, Sending};
 use poletop_plan::{DeviceName, NodeId};
 use poletop_protocol::timing::PATIENCE;
 
-use crate::outputs::Right;
+use crate::authority::Right;
 use crate::outside::Outside;
 use crate::{Action, Gateway, Instant};
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use poletop_plan::{DeviceName, Duty, Revision};
 
 use crate::Instant;
-use crate::leaf::OVERLAP;
+use crate::rollout::OVERLAP;
 
 #[derive(Default)]
 pub struct Wiring {

@@ -9,9 +9,9 @@ use poletop_protocol::record::{Name, Record};
 
 use super::exchange::{Exchange, Version};
 use super::record::{self, Memory};
-use super::rows::Rows;
 use crate::Instant;
 use crate::hosts::{Hosts, ROUTINE};
+use crate::kept_rows::Rows;
 use crate::outside::Outside;
 
 /// Once a start has read one host's record, it waits this long for the others'. All are sent each jump, but only one need have it.

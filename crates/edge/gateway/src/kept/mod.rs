@@ -8,7 +8,6 @@ mod copies;
 pub mod exchange;
 mod holders;
 pub mod record;
-pub mod rows;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

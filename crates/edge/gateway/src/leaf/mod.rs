@@ -31,6 +31,7 @@ use running::{Answer, Running, Served};
 use crate::devices::Devices;
 use crate::outputs::{Outputs, Port};
 use crate::outside::Outside;
+use crate::rollout::OVERLAP;
 use crate::saves::LONGEST_DELIVERY;
 use crate::{Instant, Trace};
 
@@ -38,8 +39,6 @@ use crate::{Instant, Trace};
 const DOUBTED_OVERLAP: Duration = Duration::from_secs(10);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
 const WARNING: Duration = Duration::from_millis(300);
-/// How long the leaf of an old plan is kept after it was last used. It is wanted beyond this only by outputs that are on it.
-pub const OVERLAP: Duration = Duration::from_secs(30);
 
 /// One duty of the gateway's assignment: the inputs and outputs that it has in one scope, under one plan.
 pub struct Leaf {

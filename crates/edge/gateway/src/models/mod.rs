@@ -17,7 +17,8 @@ use poletop_protocol::link::{Links, Unsecured};
 use poletop_protocol::timing::LONGEST_LEASE;
 use stateright::{Checker, HasDiscoveries, Model};
 
-use crate::outputs::{Grant, Offer, Outputs, Taken};
+use crate::grant::Grant;
+use crate::outputs::{Offer, Outputs, Taken};
 use crate::outside::Outside;
 use crate::trail::Route;
 use crate::{Instant, Saved};

@@ -252,7 +252,7 @@ impl Story {
     fn advance(&self, state: &mut State, at: usize, mut out: Outside) {
         let gateway = &mut state.gateways[at];
         if gateway.permits.review(self.assignment(at, gateway.assigned).as_ref(), &mut out) {
-            gateway.outputs.follow_permits(&mut gateway.permits, Revision(gateway.assigned as u64), &mut out);
+            gateway.permits.tell(&mut gateway.outputs, Revision(gateway.assigned as u64), &mut out);
         }
         gateway.outputs.advance(&mut out);
         if self.has(Flaw::DoesNotWaitForItsDriver) {

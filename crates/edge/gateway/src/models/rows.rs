@@ -11,7 +11,7 @@ use stateright::{Model, Property};
 
 use super::{assert_fails, assert_holds};
 use crate::kept::record;
-use crate::kept::rows::Rows;
+use crate::kept_rows::Rows;
 
 const LATEST_WINS: &str =
     "a gateway that has caught up has the last jump, if any place that it has heard still has that";
@@ -130,7 +130,7 @@ fn device() -> DeviceName {
     DeviceName { table: "t".into(), id: "d".into() }
 }
 
-fn columns(jump: u8) -> crate::kept::rows::Columns {
+fn columns(jump: u8) -> crate::kept_rows::Columns {
     vec![("x".into(), Number::from_f64(jump.into()))]
 }
 

@@ -2,7 +2,6 @@
 //!
 //! [`Outputs::decide`] is the whole decision, and has no effect. Its reasons are asked in order, and the first that applies is given.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{Command, OutputKind, Revision};
@@ -12,6 +11,7 @@ use poletop_protocol::timing::{REPEAT, TICK};
 use super::claim::{self, Change, Claim};
 use super::returning::Standing;
 use super::{Outputs, Port, Right};
+use crate::grant::Grant;
 use crate::trail::{Route, Step};
 use crate::whole::Tightness;
 use crate::{Instant, Source};
@@ -22,22 +22,6 @@ const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
 const BLINK: Duration = Duration::from_millis(2);
 /// For this long before a plan's deadline no older one changes a value, so that it has time to show younger readings.
 const LAST_CALL: Duration = TICK.saturating_mul(3);
-
-/// What an answer says of itself.
-#[derive(Clone, Copy)]
-pub struct Grant<'a> {
-    pub revision: Revision,
-    pub host: &'a Arc<str>,
-    /// How many gateways it lacks.
-    pub missing: u32,
-    /// Whether the rules cannot be trusted for it, as for want of a reading.
-    pub is_marked: bool,
-    /// Whether it could depend on another gateway's schedule.
-    pub shares_rows: bool,
-    /// No reading behind it was taken before this. A local output's lease also rests on a host's answer, which may be older.
-    pub oldest: Instant,
-    pub expires: Instant,
-}
 
 /// One answer's command to one output or state.
 pub struct Offer<'a> {

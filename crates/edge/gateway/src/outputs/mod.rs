@@ -6,7 +6,6 @@
 //! `decision` says whether a command is taken or why it waits, and `claim` what a leased output is then to have. Neither has
 //! an effect. `taking` carries that out, by way of `leased` or `held`, and `writer` numbers the writes.
 
-mod authority;
 mod bounding;
 mod claim;
 mod decision;
@@ -14,16 +13,16 @@ mod held;
 mod leased;
 mod leftovers;
 mod returning;
+mod rights;
 mod scheduled;
 mod taking;
 mod writer;
 
 use std::sync::Arc;
 
-pub use authority::Right;
 use bounding::Bounding;
 use claim::Claim;
-pub use decision::{Grant, Offer, Wait};
+pub use decision::{Offer, Wait};
 use held::Held;
 use leftovers::Dropping;
 use poletop_number::Number;
@@ -37,8 +36,10 @@ use scheduled::Scheduled;
 pub use taking::Taken;
 use writer::Writer;
 
+use crate::authority::Right;
 use crate::by_device::{ByDevice, OfDevice};
 use crate::clearance::Clearance;
+use crate::grant::Grant;
 use crate::outside::Outside;
 use crate::rollout::Turns;
 use crate::saves::Saves;

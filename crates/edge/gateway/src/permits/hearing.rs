@@ -92,7 +92,7 @@ impl Gateway {
         if has_news {
             hosts.remit = permits.rights.remit(assignment.as_ref());
             let assigned = assignment.as_ref().map_or(Revision(0), |own| own.revision);
-            devices.outputs.follow_permits(permits, assigned, out);
+            permits.tell(&mut devices.outputs, assigned, out);
             leaves.iter_mut().for_each(|leaf| leaf.serve_again());
         }
     }

@@ -17,13 +17,16 @@ use std::time::Duration;
 use poletop_plan::directive::Directive;
 use poletop_plan::kept::Series;
 use poletop_plan::permit::{LetGo, Permit, PermitRequest, Search, Terms, VERSIONS_IN_A_PERMIT};
-use poletop_plan::{Assignment, KeyId, Revision, Revocations};
+use poletop_plan::{Assignment, DeviceName, KeyId, Revision, Revocations};
 
 use self::doubt::Doubt;
 use self::letting_go::LettingGo;
 use self::rights::{Rights, written_by};
 use self::summons::Summons;
+use crate::Action;
+use crate::authority::Authority;
 use crate::kept::Copies;
+use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::overrides::Overrides;
 use crate::sent::Witness;
@@ -187,6 +190,21 @@ impl Permits {
             self.doubt.note_assignment(old, new, &self.rights, self.revision(), now);
         }
         self.rights.has_news = true;
+    }
+
+    /// Gives each output its right, with an assignment of this revision, and lets go of each device that has none.
+    pub fn tell(&mut self, outputs: &mut Outputs, assigned: Revision, out: &mut Outside) {
+        let authority = |device: &DeviceName, out: &Outside| Authority {
+            right: self.rights.to(device, assigned, out),
+            is_held: self.letting_go.holds(device),
+            may_be_awaited: self.letting_go.may_wait_for(device),
+        };
+        for device in outputs.follow_rights((self.number, self.has_one()), authority, out) {
+            out.notice(format!("lets go of {device}"));
+            self.letting_go.await_driver(device.clone());
+            out.actions.push_back(Action::LetGo(device));
+        }
+        self.letting_go.tell_the_driver_whether_to_wait(out);
     }
 
     /// Whether rights may have changed since this was last asked.

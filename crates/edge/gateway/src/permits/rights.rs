@@ -8,7 +8,7 @@ use poletop_plan::{Assignment, DeviceName, OutputKind, Revision, SealedAssignmen
 use poletop_protocol::message::Remit;
 use poletop_protocol::timing::LONGEST_LEASE;
 
-use crate::outputs::Right;
+use crate::authority::Right;
 use crate::outside::Outside;
 use crate::{Instant, Saved};
 

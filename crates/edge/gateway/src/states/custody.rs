@@ -12,7 +12,7 @@ use super::row::in_order_of;
 use super::saving::Setting;
 use super::{State, States};
 use crate::Instant;
-use crate::kept::rows::Rows;
+use crate::kept_rows::Rows;
 use crate::outside::Outside;
 
 /// A row that has been missing for longer is not on its way: its gateway is dead, or no leader can hand it over. The time before a

@@ -17,9 +17,9 @@ use super::saving::Setting;
 use super::{Evidence, State, States};
 use crate::Instant;
 use crate::by_device::OfDevice;
-use crate::kept::rows::Rows;
-use crate::leaf::OVERLAP;
+use crate::kept_rows::Rows;
 use crate::outside::Outside;
+use crate::rollout::OVERLAP;
 
 pub(super) struct Dropped {
     pub(super) state: State,

@@ -31,10 +31,10 @@ use self::saving::{Setting, Unsaved};
 use self::timer::Timer;
 use crate::Instant;
 use crate::by_device::{ByDevice, OfDevice};
-use crate::kept::rows::{self, Rows};
+use crate::kept_rows::{self, Rows};
 use crate::outside::Outside;
+use crate::recent::Columns;
 use crate::recent::Recent;
-use crate::sensors::Columns;
 
 pub struct States {
     states: ByDevice<State>,
@@ -164,7 +164,7 @@ impl State {
         output: &Output,
         spec: &Arc<StateSpec>,
         since: Revision,
-        earlier: Option<&rows::Columns>,
+        earlier: Option<&kept_rows::Columns>,
         out: &Outside,
     ) -> State {
         let now = out.now;

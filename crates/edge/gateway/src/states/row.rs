@@ -6,7 +6,7 @@ use poletop_protocol::leaf::Values;
 
 use super::State;
 use crate::Instant;
-use crate::kept::rows::Columns;
+use crate::kept_rows::Columns;
 
 /// A value is held in millionths of its last place. A rate times microseconds is a whole number of those.
 pub(super) const FINE: i128 = 1_000_000;

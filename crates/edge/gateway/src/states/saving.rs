@@ -10,7 +10,7 @@ use super::custody::{Custody, Keeping};
 use super::row::in_order_of;
 use super::{State, States};
 use crate::Instant;
-use crate::kept::rows::Columns;
+use crate::kept_rows::Columns;
 use crate::outside::Outside;
 
 /// How often `kept` states are saved if they have moved.

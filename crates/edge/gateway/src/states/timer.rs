@@ -16,8 +16,8 @@ use poletop_plan::{DeviceName, Input, Output, OutputKind, Revision, StateSpec, T
 use poletop_protocol::timing::{DATING_ERROR, PATIENCE, REMEMBERED, TICK, UNWATCHED};
 
 use super::{Evidence, FINE, State, States, fine, within};
-use crate::leaf::OVERLAP;
 use crate::outside::Outside;
+use crate::rollout::OVERLAP;
 use crate::{Gateway, Instant, Saved};
 
 /// What a state has besides if it is a timer.

@@ -8,6 +8,7 @@ mod doubts;
 mod dropped;
 mod holds;
 mod host;
+mod layers;
 mod leases;
 mod moves;
 mod overload;
