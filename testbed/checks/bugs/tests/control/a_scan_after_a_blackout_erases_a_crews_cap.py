@@ -24,7 +24,7 @@ def story(poletop):
 
     scan()
     if "many" in sys.argv:
-        list(ThreadPoolExecutor(16).map(lambda n: c.must(f"put cap inverter=i1_0 kw={1 + n / 1000}"), range(20 if WITHOUT else 505)))
+        list(ThreadPoolExecutor(16).map(lambda n: c.must(f"put cap inverter=i1_0 kw={1 + n / 1000} --no-wait"), range(20 if WITHOUT else 505)))
         scan()
     c.must("put cap inverter=i0_0 kw=0")
     needs(lambda: c.record.held("inverter/i0_0") == 0, "the crew's cap")
