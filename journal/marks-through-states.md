@@ -30,6 +30,9 @@ The atom beside a timer is taken to hold, so `limit(I, 0) if hot(I) for 30 s` bo
 - **`limit` with `take max` is not bounded by states.** There the bound would raise the fail-safe, so `limit(I, Rated) if ok(I) for 5 min` would have
   kept full power for ever once its sensor died.
 - **With no `take`, a latch bounds nothing,** and a dead sensor now moves its output from the latch's value to the fail-safe. `check` warns of that.
+- **Nor does a latch of the bus or a neighbour, or one that is read beside a sensor.** A second tester found that such a latch, which used to hold, was now lifted with no warning.
+  `check` now names it. The cure would be to take the safer of the fail-safe and the value on the standing states, where only readings behind states are missing.
+  That needs a second kind of mark, which leaves a cell its rows, in the engine, the frames, the reference and the judge. It is not built.
 - **A wrong guess:** that a value and its new fail-safe would always go out in one write. A timer is reset by the answer that lifts its cut, just after the output has
   been given that answer, so the device was written twice. A write that the driver has yet to be handed now takes the new fail-safe.
   A ramp that is below its fail-safe can still have a write that changes only what the equipment reverts to.

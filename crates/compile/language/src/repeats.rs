@@ -38,15 +38,20 @@ impl Program {
         self.inputs_behind(output).into_iter().find_map(|input| Some((input, self.frailty_of(input)?)))
     }
 
-    fn frailty_of(&self, input: RelationId) -> Option<Frailty> {
+    /// Whether any rule gives the state a `rate`.
+    pub(crate) fn ramps(&self, state: RelationId) -> bool {
         let is_a_rate = |rule: &Rule| {
-            self.relations[rule.head].role == Role::Commands { state: input }
+            self.relations[rule.head].role == Role::Commands { state }
                 && rule.terms.last().is_some_and(|verb| *verb.expr() == Expr::number(Number::ZERO))
         };
+        self.rules.iter().any(is_a_rate)
+    }
+
+    fn frailty_of(&self, input: RelationId) -> Option<Frailty> {
         match self.relations[input].role {
             _ if self.relations[input].kind == (Kind::Input { optional: true }) => Some(Frailty::Optional),
             Role::State { kept: false, .. } => Some(Frailty::NotKept),
-            Role::State { .. } if self.rules.iter().any(is_a_rate) => Some(Frailty::Ramps),
+            Role::State { .. } if self.ramps(input) => Some(Frailty::Ramps),
             Role::Timer { is_afresh: true, .. } => Some(Frailty::Afresh),
             _ => None,
         }
