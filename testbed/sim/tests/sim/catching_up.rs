@@ -162,23 +162,25 @@ fn hosts_that_have_an_at_least_back_from_a_gateway_give_it_to_one_that_has_lost_
 }
 
 /// The area's own links are back so many seconds before its way to the leader.
-fn with_a_late_uplink(late_by: f64) -> Outcome {
+fn with_a_late_uplink(late_by: f64) -> Stage {
     let [began, _, back] = TIMES;
     let stage = tag(stage(back + late_by + 3.0)).fault(began, CUT, named(&AREA), back - began + late_by);
-    with_fault(stage, began, CUT, back - began).play()
+    with_fault(stage, began, CUT, back - began)
 }
 
 #[test]
 fn an_area_that_returns_before_its_uplink_waits_for_that() {
-    assert_never_raised(&with_a_late_uplink(12.0));
+    assert_never_raised(&with_a_late_uplink(12.0).play());
 }
 
 #[test]
 fn known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of() {
-    let outcome = with_a_late_uplink(20.0);
-    let writes = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > TIMES[1]));
-    let ends = writes.iter().skip(1).map(|next| next.at).chain([outcome.record.run.end]);
-    let raised =
-        writes.iter().zip(ends).filter(|(it, _)| it.value > Number::ZERO).map(|(it, end)| (end - it.at).as_secs_f64());
-    poletop_known::Issue { measure: "seconds for which it is raised", right: 0.0, worst: 6.0 }.is(raised.sum());
+    let draws = with_a_late_uplink(20.0).draws(6).map(|stage| {
+        let outcome = stage.play();
+        let writes = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > TIMES[1]));
+        let ends = writes.iter().skip(1).map(|next| next.at).chain([outcome.record.run.end]);
+        let raised = writes.iter().zip(ends).filter(|(it, _)| it.value > Number::ZERO);
+        raised.map(|(it, end)| (end - it.at).as_secs_f64()).sum()
+    });
+    poletop_known::Issue { measure: "seconds for which it is raised", right: 0.0, worst: 6.0 }.is_on_average(6, draws);
 }
