@@ -38,6 +38,9 @@ that cover the rest, and the joins, are kept as the crate's tests. Two new fixtu
 and the new slices replaced the stored assignments, whose rules cannot be run. A plan of 1dd232bf was the same, kept its revision, and replaced nothing. Only the new fixture showed it.
 The migration now forgets the lineage, so every slice gets a new revision whatever the compiler makes.
 
+**My first reader dropped an old assignment's circuits whole,** as that of format 3 had. But in format 4 a second circuit bounds the fail-safes by the schedules, so a gateway that was upgraded out of reach of its hosts could have
+written a fail-safe above its envelope. That circuit is now kept. Its encoding has not changed, so it is not converted, and a test on a stored state fails if that ever stops being so.
+
 ## Going back
 
 Going back a release now means restoring a backup. That deleted the state file's first part, the files beside it, `TwoLogs`, the marker byte, and the forced compaction after a restore.

@@ -26,6 +26,11 @@ impl Shape {
         (Shape([&*first.0, &*second.0].concat().into()), [constants, more].concat())
     }
 
+    /// That of a duty of an earlier release, from its encoded circuit for fail-safes. The rules are empty, and so fit no duty.
+    pub(crate) fn of_failsafes(encoded: &[u8]) -> Shape {
+        Shape([&*Shape::of(Circuit::default()).0.0, encoded].concat().into())
+    }
+
     /// `None` if it is damaged, or these are not its constants, or there is no memory for it. The circuits need not be sound.
     pub fn fill(&self, values: &[Word], memory: Memory) -> Option<Circuits> {
         let (mut circuits, mut values): (Circuits, _) = (memory.decode(&self.0).ok()?, values.iter());

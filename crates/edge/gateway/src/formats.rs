@@ -73,3 +73,42 @@ fn directive(old: old::Directive) -> Option<Held> {
 fn booklet(old::Schedules { generation, save, planned, booklet }: old::Schedules) -> (Edition, Booklet) {
     (Edition { generation, save, planned: Revision(planned) }, Booklet::as_stored(booklet))
 }
+
+#[cfg(test)]
+mod tests {
+    use poletop_engine::{Evaluator, is_sound_for};
+    use poletop_plan::{Command, Memory, NodeId, Signatures};
+
+    use super::*;
+
+    struct Credulous;
+
+    impl Signatures for Credulous {
+        fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<NodeId> {
+            Some(NodeId(1))
+        }
+
+        fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
+            true
+        }
+    }
+
+    /// It is that of `bus/b` in the stored cluster, whose fail-safes are 1 kW.
+    #[test]
+    fn a_schedule_still_bounds_the_failsafe_of_an_earlier_assignment_whose_rules_are_not_run() {
+        let (saved, _) = Saved::read(3, include_bytes!("../tests/state-of-1dd232bf"), |_, _| None).unwrap();
+        let (assignment, _) = saved.assignment.unwrap().open(&Credulous).unwrap();
+        let is_of_i4 = |device: &poletop_plan::DeviceName| &*device.id == "i4";
+        let duty = assignment.duties.iter().find(|duty| duty.outputs.iter().any(|it| is_of_i4(&it.device))).unwrap();
+        let circuits = duty.shape.fill(&duty.constants, Memory::UNLIMITED).unwrap();
+        assert!(!is_sound_for(duty, &circuits.rules));
+
+        let mut failsafes = Evaluator::new(circuits.failsafes.filter(|it| is_sound_for(duty, it)).unwrap().into());
+        let envelope = duty.inputs.iter().position(|it| it.is_scheduled && is_of_i4(&it.device)).unwrap();
+        let limit = duty.outputs.iter().position(|it| &*it.name == "limit" && is_of_i4(&it.device)).unwrap();
+        for (row, failsafe) in [("0.25", "0.25"), ("7.5", "1")] {
+            failsafes.set_reading(envelope, Some(&[row.parse().unwrap()]));
+            assert_eq!(failsafes.command(limit, &duty.outputs[limit].kind), Command::Set(failsafe.parse().unwrap()));
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 
+use super::circuit4::Circuit;
 use super::format3::{self as old, Output};
 use crate::format4::{Device, NodeId, Revision};
 
@@ -24,12 +25,12 @@ pub struct Duty {
     pub plan: [u8; 8],
     pub revision: Revision,
     pub position: u32,
-    _depth: u8,
+    pub depth: u8,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     /// Its circuits, without their constants.
-    pub shape: Vec<u8>,
-    pub constants: Vec<i64>,
+    shape: Vec<u8>,
+    constants: Vec<i64>,
 }
 
 #[derive(Deserialize)]
@@ -39,6 +40,14 @@ pub struct Input {
     pub columns: Vec<String>,
     /// Its lane and three flags, which say how it was sent.
     _sending: u8,
+}
+
+impl Duty {
+    /// The circuit by which schedules bound its fail-safes, if it has one, and the constants that have been taken out of that.
+    pub fn failsafes(&self) -> Option<(&[u8], &[i64])> {
+        let (rules, rest) = postcard::take_from_bytes::<Circuit>(&self.shape).ok()?;
+        Some((rest, self.constants.get(rules.count_constants()..)?)).filter(|_| !rest.is_empty())
+    }
 }
 
 impl Input {
@@ -56,7 +65,7 @@ impl From<old::Assignment> for Assignment {
         let input = |old::Input { device, name, columns, .. }| Input { device, name, columns, _sending: 0 };
         let duty = |old::Duty { plan, revision, position, inputs, outputs }| {
             let inputs = inputs.into_iter().map(input).collect();
-            Duty { plan, revision, position, _depth: 0, inputs, outputs, shape: Vec::new(), constants: Vec::new() }
+            Duty { plan, revision, position, depth: 0, inputs, outputs, shape: Vec::new(), constants: Vec::new() }
         };
         Assignment { gateway, site, revision, hosts, duties: duties.into_iter().map(duty).collect(), revocations }
     }

@@ -1,5 +1,6 @@
 //! A gateway's assignment, as earlier releases sealed it.
 
+mod circuit4;
 mod format3;
 mod format4;
 

@@ -1,6 +1,6 @@
 //! Makes today's assignment from one that an earlier release sealed.
 //!
-//! Its duties have no rules. So they say which outputs and states the gateway has, and with which fail-safes, until it is sent another.
+//! Its duties have no rules but those for their fail-safes. So they say which outputs and states the gateway has, and with which fail-safes, until it is sent another.
 
 use std::sync::Arc;
 
@@ -8,8 +8,8 @@ use poletop_earlier::assignment as old;
 
 use super::{all, device, node, number};
 use crate::{
-    Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Repeats, Revision, RevokedDigest, StateColumn,
-    StateKind, StateSpec, TimedAtom,
+    Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Repeats, Revision, RevokedDigest, Shape,
+    StateColumn, StateKind, StateSpec, TimedAtom,
 };
 
 pub fn read(bytes: &[u8]) -> Option<Assignment> {
@@ -27,10 +27,16 @@ pub fn read(bytes: &[u8]) -> Option<Assignment> {
 }
 
 fn duty(old: old::Duty) -> Option<Duty> {
+    // Such a circuit has no fields, and all else in it is encoded as it was.
+    let (shape, constants) =
+        old.failsafes().map(|(it, values)| (Shape::of_failsafes(it), values.into())).unwrap_or_default();
     Some(Duty {
+        shape,
+        constants,
         plan: PlanName(u64::from_le_bytes(old.plan)),
         revision: Revision(old.revision),
         position: old.position,
+        depth: old.depth,
         inputs: old.inputs.into_iter().map(input).collect(),
         outputs: all(old.outputs, output)?,
         ..Duty::default()
