@@ -68,7 +68,7 @@ That second check is gone, as nothing is left for it to excuse. Nothing judged a
 
 ## The first 200 of those seeds
 
-Of seeds 90,000,000 to 90,000,199, seven failed, all by `convergence`. None repeated or swallowed a command. They are not mended.
+Of seeds 90,000,000 to 90,000,199, seven failed, all by `convergence`. None repeated or swallowed a command.
 
 | seeds | what failed | what is known |
 | --- | --- | --- |
@@ -76,3 +76,18 @@ Of seeds 90,000,000 to 90,000,199, seven failed, all by `convergence`. None repe
 | 90000011 | A leased output relapses on harsh links. | Not looked into. |
 | 90000028 | A value comes 0.2 s late after a controller's restart. | Its device lapsed as another host took over. |
 | 90000166 | The record has no write of `order` at the inverter `i1`, even under the first revision, where it is leased. | A later edition has `order` at the battery `i1`, and the record goes by name and id alone. It passes when the battery has another id. |
+
+## The next 200
+
+Once dropped outputs stayed in the plan, 29 of seeds 90,000,200 to 90,000,399 failed. Two changes to the testbed, and none to the product, went with a fall to three.
+
+- These programs give the name `order` to outputs of different tables. `stale` looked for a dropped output's fail-safe in the last revision that declared the name, whatever its table. It now looks in the last that declared it for that device.
+- A record cannot tell `order` at the battery `i1` from `order` at the inverter `i1`, as in 90000166. A battery's output now has another name. So the search no longer moves an output between two tables that share ids, and the record would need the table to judge that.
+
+| seed | what still fails | what is known |
+| --- | --- | --- |
+| 90000296 | A lapse goes to 2, and the judge wants the 1 of an ended timer. | The timer ended within a millisecond of the plan that dropped its output. A dropped output's fail-safe is a constant, and the write still bore the old revision. |
+| 90000307 | As 90000193. | |
+| 90000372 | A `hold` output is fail-safe for 0.1 s too long. | Not looked into. |
+
+Of seeds 50,900,000 to 50,900,099, five failed: 50900009 by a needless fail-safe, and 50900031, 50900043, 50900051 and 50900081 by one that lasted up to 0.5 s in a lull. They were not looked into.

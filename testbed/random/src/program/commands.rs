@@ -1,12 +1,14 @@
 //! Outputs whose own rules test timers, which may be `afresh`, and `hold` outputs that number their commands.
 
 use super::Draft;
-use crate::schema::OUTPUTS;
+use crate::schema::{OUTPUTS, Sort};
 
 impl Draft<'_> {
     pub fn timed_outputs(&mut self) {
         for name in ["order", "trim"].into_iter().take(self.dice.within(1..=2)) {
             let like = &OUTPUTS[self.dice.within(0..=OUTPUTS.len() - 1)];
+            // A record knows a device by its output and its id, and a battery has its inverter's id.
+            let name = &if like.device() == Sort::Battery { format!("{name}_battery") } else { name.to_owned() };
             let clauses =
                 self.dice.pick(&["numbered", "numbered", " hold", " take min hold", " take min", " take max"]);
             let (is_numbered, signature) = (clauses == "numbered", like.signature().replacen(like.name, name, 1));

@@ -24,12 +24,31 @@ pub struct Failsafes<'a> {
     turns: &'a [RowTurn],
 }
 
-/// That is the revision itself, unless a deploy has dropped the output. It then has the last fail-safe that was declared for it.
-fn last_to_declare(record: &Record, (output, revision): (&str, Revision)) -> Revision {
-    let declares = |program: Program| program.relations.iter().any(|it| it.has_setpoints() && it.name == output);
-    let mut earlier = record.revisions.range(..=revision).rev().filter(|_| record.revisions.contains_key(&revision));
-    let last = earlier.find(|(_, it)| poletop_language::check(&it.program.name, &it.program.text).is_ok_and(declares));
-    last.map_or(revision, |(&last, _)| last)
+/// Each revision that declares this output under a lease, with the table of its devices.
+fn declarations(record: &Record, output: &str) -> BTreeMap<Revision, String> {
+    let table = |Program { relations, .. }: Program| {
+        let table = relations.iter().find(|it| it.has_setpoints() && it.name == output)?.device_table()?;
+        Some(relations[table].name.clone())
+    };
+    let programs = record.revisions.iter().map(|(&revision, it)| (revision, &it.program));
+    programs
+        .filter_map(|(revision, it)| Some((revision, table(poletop_language::check(&it.name, &it.text).ok()?)?)))
+        .collect()
+}
+
+/// That is the revision itself, unless a deploy has dropped the output, or given its name to one of another table. It then has the last
+/// fail-safe that was declared for it.
+fn last_to_declare(
+    record: &Record,
+    declared: &BTreeMap<Revision, String>,
+    device: &str,
+    revision: Revision,
+) -> Revision {
+    let earlier = || declared.range(..=revision).rev().filter(|_| record.revisions.contains_key(&revision));
+    let Some((&last, its_table)) = earlier().next() else { return revision };
+    let has_it = |it: &Revision, table: &str| record.revisions[it].grid.find(table, "id", device).is_some();
+    let moved = earlier().find(|(it, table)| *table != its_table && has_it(it, table));
+    moved.filter(|_| !has_it(&last, its_table)).map_or(last, |(&it, _)| it)
 }
 
 impl<'a> Failsafes<'a> {
@@ -42,8 +61,9 @@ impl<'a> Failsafes<'a> {
                 // A plant that is stopped may not have come round to the last lapses.
                 let replaced = writes.peek().map_or(record.run.end - super::MAX_AGE, |next| next.at);
                 if write.source != Source::Rule || replaced > write.expires {
-                    let key = (history.output, write.revision);
-                    let declared_by = *declaring.entry(key).or_insert_with(|| last_to_declare(record, key));
+                    let declared =
+                        declaring.entry(history.output).or_insert_with(|| declarations(record, history.output));
+                    let declared_by = last_to_declare(record, declared, history.device, write.revision);
                     cases.entry(declared_by).or_default().push((history, write));
                 }
             }
