@@ -49,8 +49,9 @@ class Utility:
 
     def put(self, lfdi: str, **changes: Any) -> None:
         new = {"lfdi": lfdi, "owner": self.expected[lfdi], "registered": int(time.time()), "pin": PIN}
-        self.devices[lfdi] = self.devices.get(lfdi, new) | changes | {"terms": self.terms}
-        self.order({"put": self.devices[lfdi]})
+        device = self.devices.get(lfdi, new) | changes | {"terms": self.terms}
+        self.order({"put": device})
+        self.devices[lfdi] = device
 
     def stop(self) -> None:
         self.process.kill()

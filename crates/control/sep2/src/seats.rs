@@ -6,7 +6,6 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use crate::Lfdi;
 
-/// Between two that hold as many seats, the later variant gives way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Party {
     Client(Lfdi),
@@ -24,8 +23,8 @@ impl Party {
     }
 }
 
-/// How many seats, whether it is a stranger, and its oldest seat. The greatest gives way first.
-type Rank = (usize, bool, Reverse<u64>, Party);
+/// How many seats a party has, and its oldest. The greatest gives way first.
+type Rank = (usize, Reverse<u64>, Party);
 
 /// Each seat holds a `T`, and a connection is to end when its `T` is dropped.
 pub(crate) struct Seats<T> {
@@ -43,7 +42,7 @@ impl<T> Seats<T> {
     /// Seats are numbered in order of arrival. The party's own oldest gives way if it would have more than its `share`.
     pub(crate) fn take(&mut self, party: Party, seat: u64, held: T, share: usize) {
         if self.taken >= self.most
-            && let Some(&(_, _, Reverse(oldest), greediest)) = self.ranks.last()
+            && let Some(&(_, Reverse(oldest), greediest)) = self.ranks.last()
         {
             self.leave(greediest, oldest);
         }
@@ -60,9 +59,7 @@ impl<T> Seats<T> {
     }
 
     fn change<R>(&mut self, party: Party, change: impl FnOnce(&mut BTreeMap<u64, T>) -> R) -> R {
-        let rank = |seats: &BTreeMap<u64, T>| {
-            Some((seats.len(), matches!(party, Party::Stranger(_)), Reverse(*seats.keys().next()?), party))
-        };
+        let rank = |seats: &BTreeMap<u64, T>| Some((seats.len(), Reverse(*seats.keys().next()?), party));
         let mut seats = self.parties.remove(&party).unwrap_or_default();
         if let Some(old) = rank(&seats) {
             self.ranks.remove(&old);
@@ -99,15 +96,15 @@ mod tests {
         assert!(seats.leave(client, 0).is_some() && seats.leave(other, 1).is_some());
     }
 
+    /// Or else each handshake would end the one before it, while idle clients kept their seats.
     #[test]
-    fn strangers_from_many_hosts_give_way_before_a_client() {
-        let (mut seats, client) = (Seats::new(10), Party::Client(Lfdi([1; 20])));
-        seats.take(client, 0, (), 8);
-        for seat in 1..100 {
-            seats.take(stranger(&format!("192.0.2.{seat}")), seat, (), 99);
-        }
-        assert!(seats.leave(client, 0).is_some() && seats.leave(stranger("192.0.2.99"), 99).is_some());
-        assert!(seats.leave(stranger("192.0.2.1"), 1).is_none());
+    fn of_those_with_one_seat_the_oldest_gives_way_even_to_a_stranger() {
+        let (mut seats, client) = (Seats::new(10), |nth| Party::Client(Lfdi([nth as u8; 20])));
+        let newcomer = |nth| stranger(&format!("192.0.2.{nth}"));
+        (0..10).for_each(|seat| seats.take(client(seat), seat, (), 8));
+        (10..13).for_each(|seat| seats.take(newcomer(seat), seat, (), 99));
+        assert!((10..13).all(|seat| seats.leave(newcomer(seat), seat).is_some()));
+        assert!((0..10).all(|seat| seats.leave(client(seat), seat).is_some() == (seat >= 3)));
     }
 
     #[test]
