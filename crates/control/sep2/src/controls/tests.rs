@@ -262,6 +262,28 @@ fn the_several_reads_of_one_poll_make_one_control() {
     assert_eq!(server.listed().len(), 1);
 }
 
+#[test]
+fn a_second_value_in_one_second_waits_for_the_next() {
+    let (terms, mut server, mut writer) = (terms(60, 5, 0), Controls::default(), Writer::default());
+    for now in [BEGIN, BEGIN, BEGIN + 1] {
+        writer.version += 1;
+        writer.write(&mut server, OUTPUTS[0], BEGIN + 132);
+        server.poll(now, &terms);
+    }
+    let made = server.listed().iter().map(|control| (control.created, control.period.values[&OUTPUTS[0]]));
+    assert_eq!(Vec::from_iter(made), [(BEGIN, 1), (BEGIN + 1, 3)]);
+}
+
+#[test]
+fn a_lease_that_is_cut_short_ends_its_control_sooner() {
+    let (terms, mut server) = (terms(60, 5, 768), Controls::default());
+    renewed(&mut server, &terms, BEGIN);
+    Writer { version: 1, ..Writer::default() }.write(&mut server, OUTPUTS[0], BEGIN + 300);
+    server.poll(BEGIN + 60, &terms);
+    let standing = server.listed().iter().filter(|control| control.stands()).map(|control| control.period.end);
+    assert_eq!(Vec::from_iter(standing), [BEGIN + 295]);
+}
+
 /// py20305 goes to its default control when one is cancelled, before it has read the next.
 #[test]
 fn a_new_output_cancels_nothing() {
