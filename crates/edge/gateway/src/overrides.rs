@@ -169,6 +169,11 @@ impl Overrides {
         found.into_iter().map(|(.., terms)| terms).collect()
     }
 
+    /// False for the mere upper bound of an override that has both.
+    fn has_in_full(&self, terms: &Arc<Override>) -> bool {
+        self.applied.iter().any(|(_, piece, _)| piece.of == *terms)
+    }
+
     /// Works out what each piece does. An upper bound that has just ended is `lifted`. True if any bounds may have changed.
     fn apply(&mut self, revocations: &Revocations, fresh_from: Instant) -> bool {
         let terms_of = |directive: &Directive| match self.holdings.effect(directive, revocations) {
@@ -246,6 +251,7 @@ impl Gateway {
         let is_seen = move |port: &&Port| is_on_disk && port.evidence().at_best == Standing::Seen;
         self.devices.outputs.ports().iter().filter(is_seen).flat_map(|port| {
             let its = self.overrides.of(port).into_iter().filter(|terms| *terms.output == *port.name);
+            let its = its.filter(|terms| self.overrides.has_in_full(terms));
             its.filter(|terms| self.standing(port, terms) == Standing::Seen).map(|terms| (&**terms, &port.device))
         })
     }
@@ -312,7 +318,11 @@ impl Gateway {
             return;
         };
         self.bound_outputs();
-        let in_force = |it: &&Directive| self.overrides.holdings.effect(it, &self.revocations) != Effect::None;
+        let in_force = |it: &&Directive| match self.overrides.holdings.effect(it, &self.revocations) {
+            Effect::None => false,
+            Effect::UpperBound => it.piece.of.allowed.at_least.is_none(),
+            Effect::BothBounds => true,
+        };
         let pieces = self.overrides.directives.pieces_of(headcount.subject).filter(in_force).map(|it| &it.piece);
         if pieces.clone().next().is_none()
             || !self.out.disk.has_synced(self.overrides.edition)

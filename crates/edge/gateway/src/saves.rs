@@ -47,9 +47,13 @@ impl Saves {
         }
     }
 
+    pub fn is_early(&self, revision: Revision) -> bool {
+        revision > self.whole_up_to
+    }
+
     /// What keeps an answer under this revision from raising an output.
     pub fn bars_a_raise(&self, revision: Revision, is_the_newest: bool) -> Option<Reason> {
-        if revision > self.whole_up_to {
+        if self.is_early(revision) {
             Some(Reason::LacksAPart)
         } else {
             (!is_the_newest && revision < self.rows_follow).then_some(Reason::LacksRows)

@@ -78,7 +78,7 @@ impl Wait {
 impl Outputs {
     /// `standing` is as [`Outputs::hear`] has just found it.
     pub(super) fn decide(&self, port: usize, offer: &Offer, standing: Standing, now: Instant) -> Decision {
-        let (port, Offer { command, grant, .. }) = (&self.ports[port], offer);
+        let (port, grant) = (&self.ports[port], &offer.grant);
         let wait = (port.awaits_a_timer(offer, now))
             .or_else(|| self.has_no_authority(port, offer).map(Wait::because))
             .or_else(|| port.stays_with_an_older_plan(offer, now))
@@ -86,7 +86,7 @@ impl Outputs {
             .or_else(|| port.hopes_for_a_gateway(offer, now))
             .or_else(|| port.lets_plans_take_turns(offer, now))
             .or_else(|| port.unusable(grant, now).map(Wait::because))
-            .or_else(|| port.lacks_a_save((command, grant), standing, &self.saves, now).map(Wait::because))
+            .or_else(|| port.lacks_a_save(offer, standing, &self.saves, now).map(Wait::because))
             .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because));
         wait.map_or_else(|| port.acceptance(offer, now), Decision::Wait)
     }

@@ -10,6 +10,7 @@ use super::claim::{self, Change, Claim, Setting};
 use super::writer::Term;
 use super::{Port, Right};
 use crate::outside::Outside;
+use crate::saves::Saves;
 use crate::{Action, Instant, Source, Write, sent};
 
 impl Port {
@@ -31,7 +32,7 @@ impl Port {
         claim::merge(self.claim.as_slice(), (self.take(), self.bounding.allowed), last, now)
     }
 
-    fn take(&self) -> Option<Take> {
+    pub(super) fn take(&self) -> Option<Take> {
         self.assigned.as_ref().and_then(|(_, kind)| kind.take())
     }
 
@@ -83,7 +84,7 @@ impl Port {
     }
 
     /// Gives it its fail-safe, if nobody has spoken for it, in the way that the gateway has a right to.
-    pub(super) fn fail_safe_if_due(&mut self, out: &mut Outside) {
+    pub(super) fn fail_safe_if_due(&mut self, saves: &Saves, out: &mut Outside) {
         let moved_to = self.moved_to.take();
         let Some((revision, failsafe)) = self.failsafe_due() else { return self.leave_alone(out) };
         let bounded = self.bounding.allowed.bound(failsafe);
@@ -94,6 +95,7 @@ impl Port {
                 self.writer.if_vacant = Some(bounded);
                 out.actions.push_back(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)));
             }
+            Right::Write if saves.is_early(revision) && self.would_have_a_looser_failsafe(failsafe) => {}
             Right::Write if revision >= self.floor && out.has_come(self.unspoken_from(bounded)) => {
                 // A later plan's fail-safe would shut out that plan's answers. But a thief may have sealed one from before a revocation.
                 let moved_to = moved_to.filter(|it| it.0 == self.floor && it.0.generation() == revision.generation());

@@ -264,7 +264,7 @@ impl Outputs {
             if !port.is_served() || port.writer.backers.iter().all(|&(_, until)| until <= out.now) {
                 held::withdraw(&mut port.writer, out);
             }
-            port.fail_safe_if_due(out);
+            port.fail_safe_if_due(&self.saves, out);
             // It has left that plan for one that declares it `hold`, and that has had nothing to write.
             if port.last().is_some_and(|last| last.revision < port.basis.revision) {
                 port.writer.end_lease(out);

@@ -4,7 +4,7 @@ use poletop_plan::Command;
 use poletop_protocol::Reason;
 use poletop_protocol::timing::PATIENCE;
 
-use super::{Grant, Port};
+use super::{Grant, Offer, Port};
 use crate::Instant;
 use crate::clearance::{Clearance, LONG_LAPSE, Return, Returner};
 use crate::saves::Saves;
@@ -90,7 +90,7 @@ impl Port {
     /// What the gateway may lack, that must come before this command.
     pub(super) fn lacks_a_save(
         &self,
-        (command, grant): (&Command, &Grant),
+        offer @ Offer { command, grant, .. }: &Offer,
         standing: Standing,
         saves: &Saves,
         now: Instant,
@@ -104,7 +104,9 @@ impl Port {
         let first_lease = self.returning.first_lease.map(|(it, _)| it).or(saves.earliest_first_lease);
         let has_old_rows = (Some(grant.expires) < first_lease).then_some(Reason::LacksRows);
         let entry = saves.bars_entry(is_the_newest, now).or(has_old_rows).filter(|_| !standing.is_in_service);
-        entry.or(saves.bars_a_raise(grant.revision, is_the_newest).filter(|_| self.would_be_raised_by(command, now)))
+        let raise = saves.bars_a_raise(grant.revision, is_the_newest).filter(|_| self.would_be_raised_by(command, now));
+        let is_too_early = saves.is_early(grant.revision) && self.would_be_loosened_by(offer, now);
+        entry.or(raise).or(is_too_early.then_some(Reason::LacksAPart))
     }
 }
 

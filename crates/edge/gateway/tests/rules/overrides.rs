@@ -8,8 +8,8 @@ use poletop_number::Number;
 use poletop_plan::directive::{Confirmation, Directive, Headcount, Subject};
 use poletop_plan::evidence::Evidence;
 use poletop_plan::manifest::{Era, Manifest, Named, Position, Summary, Version};
-use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
-use poletop_plan::{Command, Revision};
+use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach, Stop};
+use poletop_plan::{Command, OutputKind, Revision, Take};
 use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
@@ -245,6 +245,43 @@ fn a_piece_that_comes_early_lowers_at_once_and_raises_only_under_a_whole_manifes
     rig.written();
     rig.give(upper);
     assert_eq!(rig.written(), [(2.0, Rule)]);
+}
+
+#[test]
+fn an_override_is_not_confirmed_while_only_its_upper_bound_is_in_force() {
+    let (mut rig, both) = (long_limited_to(5.0), piece(1, (Some(2.0), Some(3.0)), "i"));
+    rig.give(both.clone());
+    rig.compute(5.0);
+    assert_eq!((rig.equipment(), rig.confirmation()), ([3.0, 1.5], None));
+    assert_eq!(rig.gateway.confirmed_overrides().count(), 0);
+    rig.name(&both);
+    rig.compute(5.0);
+    assert_eq!((rig.equipment(), rig.confirmation()), ([3.0, 2.0], Some((1, 0))));
+    assert_eq!(rig.gateway.confirmed_overrides().count(), 1);
+}
+
+#[test]
+fn a_plan_that_comes_early_loosens_neither_a_value_nor_a_failsafe() {
+    for (take, tight) in [(Take::Min, 0.5), (Take::Max, 2.5)] {
+        let plan = |revision, failsafe| {
+            let kind =
+                OutputKind::Leased { failsafe: Number::from_f64(failsafe), take: Some(take), stop: Stop::Failsafe };
+            Plan::new(revision, [output("limit", kind)])
+        };
+        for (failsafe, value) in [(1.5, tight), (1.5, 1.5), (tight, 1.5)] {
+            let (mut rig, on_its_way) = (Rig::new(plan(1, tight)), piece(1, (None, Some(9.0)), "i"));
+            rig.compute(tight);
+            rig.name(&on_its_way);
+            rig.deploy(plan(2, failsafe));
+            for _ in 0..60 {
+                rig.compute(value);
+                assert_eq!(rig.equipment(), [tight; 2]);
+            }
+            rig.give(on_its_way);
+            (0..10).for_each(|_| rig.compute(value));
+            assert_eq!(rig.equipment(), [value, failsafe]);
+        }
+    }
 }
 
 #[test]
