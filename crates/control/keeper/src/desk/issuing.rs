@@ -126,7 +126,9 @@ impl Keeper {
         let Some(plan) = waiting.front().or(given.as_ref().filter(is_behind).map(|(plan, _)| plan)) else {
             return false;
         };
-        match self.saves_with(plan.revision) {
+        // What was noted for a plan while it waited has gone out with it.
+        let is_news = |saves: &Saves| !waiting.is_empty() || saves.numbering.number == ledger.numbering.number;
+        match self.saves_with(plan.revision).filter(is_news) {
             Some(saves) => self.begin_issuing(saves),
             None if waiting.len() > 1 => self.pass_over_a_plan(),
             None => return false,
