@@ -68,13 +68,15 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [How slices spread, and how a plan replaces another](slices.md) | In part: see [activation](activation.md) |
 | [The second after a deploy](deploy-burst.md) | A record |
 | [What `promote` names](promote.md) | Yes |
-| [Outputs that nothing writes](dropped-outputs.md) | Yes |
+| [A dropped output stays in the plan](dropped-in-the-plan.md) | Yes |
+| [Outputs that nothing writes](dropped-outputs.md) | In part: see [dropped-in-the-plan](dropped-in-the-plan.md) |
 | [Guarded deploys](guarded-deploys.md) | Yes |
 
 ## Writing to equipment
 
 | entry | does it stand? |
 | --- | --- |
+| [A write is decided by one pure function of claims](claims.md) | Yes |
 | [What a gateway believes, and how its versions survive](gateway-versions.md) | In part: see [boot-records](boot-records.md) |
 | [Stamps: which copy of a `kept` row is the later](stamps.md) | Yes |
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |
@@ -255,7 +257,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 - [The areas begin a change in turn](areas-begin-in-turn.md)
 - [Choosing between two logs that have diverged](diverged-logs.md)
 - [How a gateway knows that a cut has no older reading](no-older-cut.md)
-- [Nobody does without a reading that is known to be alive](known-to-be-alive.md)
+- [Nobody does without a reading that is known to be alive](known-to-be-alive.md), in part: see [claims](claims.md#an-answer-in-doubt-may-tighten)
 - [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
 - [A reserve in the lease](reserve-in-the-lease.md)
 - [A second reading of the tests and judges since a79917ef](second-reading.md)

@@ -1,0 +1,34 @@
+# A dropped output stays in the plan
+
+**The problem.** When a deploy dropped an output, only the gateway's disk knew that it was owed a fail-safe. A disk may be old, so hosts stored which leases had ended, and the gateway weighed their word against its own.
+That still failed in three ways: an old disk could undo an override for good, it wrote its own fail-safe when its hosts were old too, and a stop missed a gateway that had no other work.
+
+**The choice.** The slice and the assignment list each dropped output, with its last fail-safe and the revision that dropped it. Overrides reach it as they do any other.
+With no permit, a gateway only ends a lease: it leaves a device that shows a settled value within its bounds. The hosts' stored claims, and the gateway's doubts about them, have gone.
+
+| other option | why not |
+| --- | --- |
+| Compile it as an output that no rule sets, or in a part of its own. | The program would have to declare a table that it no longer has, and a part of its own doubles a gateway's traffic. |
+| Write the fail-safe at every start. | Someone may have set the device by hand since. A sound disk writes nothing. An empty or old disk, a move, an upgrade or an override writes it once, with a version. |
+
+**Seen to fail before.** The story `stop_misses_an_idle_gateway`, on real processes, and five tests that were known issues. Two of those five are seeds that were never traced, 79800493 and 79800085, so they may pass only because the run now takes another course.
+Seeds 79500051, 79500106 and 79500233, in which a tester (a model) who wrote none of the code saw version 0 follow a higher one, now pass.
+
+**What is left.**
+
+- Equipment with no timer cannot show that a value has settled, so it can still get an old disk's fail-safe.
+- A disk from after the drop passes for sound. If an override was lifted while it was down, the device keeps the bounded value.
+- An output that a deploy declares `hold` while its gateway is down is written no fail-safe.
+- No alarm says that a gateway has written without a permit.
+
+## Tests that changed
+
+| test | change | why |
+| --- | --- | --- |
+| `an_old_disks_debt_is_not_paid_if_a_host_remembers_that_the_lease_has_ended`, `an_old_disks_debt_is_the_failsafe_of_the_last_plan_that_is_seen_to_lease_the_output`, `no_override_or_lift_brings_back_the_failsafe_of_a_disk_that_a_host_has_shown_to_be_old`, `nor_does_a_second_restart_forget_that_it_was`, `a_stop_reaches_an_output_that_was_dropped_before_it` | Deleted. | They tested what hosts stored. `tests/rules/dropped.rs` asks the same of the plan. |
+| Those that use `plans_that_end_the_lease` | Lost the plan that declares the output `hold`. | A restart now writes it nothing, which `dropped.rs` checks. |
+| `a_command_that_is_ready_when_the_silence_ends_takes_the_place_of_the_failsafe_that_is_owed` | Ends `…_of_the_lease`. | No fail-safe is owed. |
+| `a_command_that_a_starts_failsafe_has_overwritten_is_given_again` | Lost the cases in which a host is reached. | That start no longer overwrites the command. |
+| Several of leases and overrides | Deploy a plan that lists the dropped output, not an empty one. | That is what the compiler now makes. |
+| The plant | Spares a settled value within its bounds. | So do the drivers. |
+| The judge `failsafe` | Takes a dropped output's fail-safe from the last revision that declared it. | It is now written under a later revision. |
