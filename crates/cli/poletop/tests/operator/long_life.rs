@@ -82,6 +82,12 @@ fn ten_times_the_history_limit_in_puts_leaves_memory_and_disk_flat_and_the_histo
     let (first, end) = (revisions.first(), revisions.last());
     assert!(revisions.iter().copied().eq(1..=last), "it runs from {first:?} to {end:?}, with breaks at {breaks:?}");
     assert_eq!(client.history(Some(2_500)).unwrap().records[0].revision, last - 2_499);
-    assert_eq!(client.change_as("first".into(), put(0, 0)), first_put, "one id is applied once");
+    let (Outcome::Saved { revision, .. }, Outcome::Saved { revision: again, warnings }) =
+        (first_put, client.change_as("first".into(), put(0, 0)))
+    else {
+        panic!("it was not saved")
+    };
+    assert_eq!(again, revision, "one id is applied once");
+    assert!(warnings.contains("is NOT in force"), "its row has been replaced: {warnings}");
     assert!(cluster.says("rollback").ends_with(": first.rules\n"));
 }

@@ -86,10 +86,11 @@ fn play(case: &str, links: &str) {
     assert_eq!(fs::read_to_string(trial.path("record/final.csv")).unwrap(), expected(turns.last().unwrap()), "{case}");
 }
 
-/// Commands are recorded only at the end of a run, so each of the two tests above plays one of such a case's two turns.
+/// Commands are recorded only at the end of a run, so each of the two tests above plays one of such a case's turns.
 fn play_one(case: &str, links: &str, turn: usize) {
-    let turns: [String; 2] = names_in(&format!("cases/{case}/readings")).try_into().unwrap();
-    let (folder, turn) = (repository(&format!("cases/{case}")), &turns[turn]);
+    let turns = names_in(&format!("cases/{case}/readings"));
+    assert!(turns.len() <= 2, "some turn of {case} would never be played");
+    let (folder, turn) = (repository(&format!("cases/{case}")), &turns[turn % turns.len()]);
     let readings = folder.join("readings").join(turn);
     let scratch = tempfile::tempdir().unwrap();
     let events = saving_schedules(case, &readings, scratch.path());

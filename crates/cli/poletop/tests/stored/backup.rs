@@ -139,6 +139,13 @@ fn a_backup_is_replaced_only_by_one_that_has_all_its_changes() {
     let whole = fs::read(fixture.path("night.backup")).unwrap();
     eventually("the slice on a depot's disk", || fixture.has_stored("s1", "operate").then_some(()));
     lose_every_keeper(&mut fixture);
+    // The changelog's step for a fail-safe that would ignore a tag.
+    let program = fs::read_to_string(fixture.path("first.rules")).unwrap();
+    fs::write(
+        fixture.path("first.rules"),
+        program.replace("share: number) at inverter", "share: number) at inverter take min"),
+    )
+    .unwrap();
     fixture.json("deploy first.rules --grid cluster/grid --yes");
     assert!(refusal(&fixture, "backup night.backup").contains("that the keepers lack"));
     assert_eq!(fs::read(fixture.path("night.backup")).unwrap(), whole);
