@@ -32,3 +32,4 @@ Seeds 79500051, 79500106 and 79500233, in which a tester (a model) who wrote non
 | Several of leases and overrides | Deploy a plan that lists the dropped output, not an empty one. | That is what the compiler now makes. |
 | The plant | Spares a settled value within its bounds. | So do the drivers. |
 | The judge `failsafe` | Takes a dropped output's fail-safe from the last revision that declared it. | It is now written under a later revision. |
+| The judges' idea of a stop | Covers dropped outputs other than `limit`. | In seed 79500303 a stop rightly held one, which was called a phantom. They now also require it. |

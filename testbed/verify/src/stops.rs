@@ -13,14 +13,26 @@ use crate::revisions::{Prepared, prepare};
 /// By revision, each device with its gateway.
 type Members = BTreeMap<Revision, BTreeMap<String, String>>;
 
+/// One output of one device, and the value that a stop holds it at.
+struct Held {
+    output: String,
+    table: String,
+    device: String,
+    value: Number,
+}
+
 /// Under the `first` revision that the stop may have met, and all later ones. A fact can change a fail-safe.
 pub fn stopped_outputs(record: &Record, first: Option<&Revision>) -> Vec<(Override, Members)> {
-    let revisions = record.revisions.range(first.copied().unwrap_or_default()..);
-    let mut all = BTreeMap::<(String, Number), Members>::new();
-    for (&revision, saved) in revisions.clone() {
-        for (held, device, gateway) in held_under(record, revision, saved) {
-            let none = || revisions.clone().map(|(&revision, _)| (revision, BTreeMap::new())).collect();
-            all.entry(held).or_insert_with(none).entry(revision).or_default().insert(device, gateway);
+    let first = first.copied().unwrap_or_default();
+    let none = || record.revisions.range(first..).map(|(&revision, _)| (revision, BTreeMap::new())).collect();
+    let (mut all, mut held) = (BTreeMap::<(String, Number), Members>::new(), Vec::new());
+    for (&revision, saved) in &record.revisions {
+        keep_the_dropped(&mut held, saved);
+        held.extend(held_under(record, revision, saved));
+        let gateways = Gateways::of(&saved.grid);
+        for Held { output, table, device, value } in held.iter().filter(|_| revision >= first) {
+            let members = all.entry((output.clone(), *value)).or_insert_with(none);
+            members.entry(revision).or_default().insert(device.clone(), gateways.name(table, device));
         }
     }
     let as_an_override = |((output, value), members)| {
@@ -30,8 +42,18 @@ pub fn stopped_outputs(record: &Record, first: Option<&Revision>) -> Vec<(Overri
     all.into_iter().map(as_an_override).collect()
 }
 
-/// Each output and value, with a device and its gateway.
-fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<((String, Number), String, String)> {
+/// An output that a deploy has dropped is held where it last was, until a program sets it again or its device leaves the grid model.
+fn keep_the_dropped(held: &mut Vec<Held>, Saved { program, grid }: &Saved) {
+    let Ok(program) = poletop_language::check(&program.name, &program.text) else { return held.clear() };
+    held.retain(|Held { output, table, device, .. }| {
+        let is_of_its_table = |it: &Relation| it.device_table().is_some_and(|id| program.relations[id].name == *table);
+        let is_set = program.relations.iter().any(|it| it.has_setpoints() && it.name == *output && is_of_its_table(it));
+        !is_set && grid.find(table, "id", device).is_some()
+    });
+}
+
+/// The outputs that the program itself declares.
+fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<Held> {
     let is_held =
         |it: &Relation| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never;
     if !poletop_language::check(&saved.program.name, &saved.program.text)
@@ -40,7 +62,7 @@ fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<((Strin
         return Vec::new();
     }
     let list = |Prepared { reference, .. }: &Prepared| {
-        let (program, gateways, mut held) = (reference.program(), Gateways::of(&saved.grid), Vec::new());
+        let (program, mut held) = (reference.program(), Vec::new());
         for (id, output) in program.relations.iter().enumerate().filter(|(_, it)| is_held(it)) {
             let table = &program.relations[output.device_table().expect("an output has devices")].name;
             for device in reference.devices(id) {
@@ -49,9 +71,8 @@ fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<((Strin
                 } else {
                     reference.failsafe(&output.name, device)
                 };
-                held.extend(
-                    value.map(|it| ((output.name.clone(), it), device.to_owned(), gateways.name(table, device))),
-                );
+                let (output, table, device) = (output.name.clone(), table.clone(), device.to_owned());
+                held.extend(value.map(|value| Held { output, table, device, value }));
             }
         }
         held
