@@ -43,11 +43,28 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 - While the keepers have lost part of their log, they have no plan and so make no manifest. A lift is then saved with a warning, and is obeyed after the next deploy, rollback or restore.
 - A gateway that comes back with a stop from before 64 later lifts by name spreads it, for the few seconds until the keepers list it again.
 
+## What is left
+
+- A gateway that restarts while its plan is early, or has only just been given the device, has no last write to go by. It writes that plan's fail-safe.
+- A `hold` command or a state of an early plan waits only if it is higher than the last.
+- Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
+- In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own.
+
 ## What went wrong
 
 - **Lifts were not in the coverage,** since only saves seemed to need covering. Keepers restored from just before a lift then covered all that the lift's manifest did, so that was dropped, and the override came back. The model found it in its first run.
 - **A gateway took any manifest that named its revision.** A deploy gives every site the same revision, so another site's would have lifted its overrides. The model missed this, because it gave the other site a revision of its own.
   An old test that damages each byte of an assignment led to it. The model now has both sites at one revision.
+- **An early plan's fail-safe was written,** though its values were held back. So a deleted tag still overtook a lower schedule, at 1.5 kW for 10 s. The model gives an output no fail-safe.
+  An output now keeps the fail-safe of its last write until the plan's manifest is whole. Under `take max` an early plan changes nothing.
+- **A lifted override never ended** at a gateway that had been off, if the newest manifest no longer covered its save. Its host had an older one that did, and so dropped the piece without telling the keepers.
+  The gateway refused that one for its age. It now keeps it, as its host does.
+- **A keeper looped until memory ran out.** It could not yet be sure of its log, fell back on the saves that it had noted for a plan, found those out of date, and issued them again. Seed 117900021 showed it.
+  Other changes have since redrawn that seed, and no test has taken its place.
+- An override with both bounds was confirmed while only the upper was in force (seed 79900158).
+- A host that was behind took every turn at a gateway, with rows that no manifest would name (seed 117900063).
+- The upgrade listed no earlier lift by name, so a gateway that was started late spread a lifted stop.
+- An output that was returning to service kept an older plan's lease past the next plan's deadline. That is older than manifests, whose larger slices only redrew the test that shows it.
 - A first design staged every part until all had come. A tag would then have waited behind a day of envelopes.
 
 ## Tests that were deleted or changed
@@ -76,4 +93,5 @@ These have changed:
 - The gateway's rig now saves an override, and gives its manifest. `at_least_yields_to_at_most…` numbers its overrides in the order in which they are saved, and `the_lift_of_a_stop_does_not_overtake_that_of_an_at_least` gives only the later manifest.
 - `a_thiefs_override_ends_after_its_revocation…` shows the thief's piece standing while there is no leader. It used to stand until the genuine one was sealed afresh, which is no longer awaited.
 - The keepers' bench compares two plans of one revision without their manifests, and requires that each slice has one. `binds` and `tell_of` read the manifests, and require that the permit agrees.
+- `a_lift_outlasts_the_rotation_of_every_key…` no longer waits for the bytes of a lift on the gateway's disk. It asserts all that it did.
 - Two tests built old disks from today's types, and now leave the manifest out. The gateway's older models set the manifest's revision to the highest.

@@ -11,7 +11,7 @@ until a keeper answered.
 whoever has it. The disk's format is the same, with an empty seal. Having hosts hold back what no keeper has vouched for was rejected: with the
 keepers down, a real stop must still pass from gateway to gateway.
 
-**Test.** `a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts` and
+**Test.** `a_stop_that_is_lifted_by_name_cannot_come_back` and
 `a_piece_that_comes_back_long_after_its_lift_is_ended_by_any_node_that_had_that`.
 
 **Cost.** About 20 bytes of a gateway's disk, and 100 of a controller's memory, for each lift that it has had.

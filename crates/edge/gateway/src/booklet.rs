@@ -167,9 +167,11 @@ impl Gateway {
     }
 
     fn answer_an_offer(&mut self, from: NodeId, edition: Edition) {
-        let (Fetching { held, asked, .. }, now) = (&mut self.booklet, self.out.now);
+        let (Fetching { held, asked, early, .. }, now) = (&mut self.booklet, self.out.now);
         asked.take_if(|&mut (_, at)| now - at >= TURN);
-        let wants = edition > held.edition && asked.get_or_insert((from, now)).0 == from;
+        // A host that is behind must not take every turn with rows that no manifest will name.
+        let is_new = edition > held.edition && early.iter().all(|it| it.bundle.edition != edition);
+        let wants = is_new && asked.get_or_insert((from, now)).0 == from;
         self.tell_of_the_booklet(from, wants);
     }
 
@@ -188,6 +190,7 @@ impl Gateway {
             self.out.counters.malformed += 1;
             return self.out.links.note_forgery(from);
         }
+        self.booklet.asked.take_if(|&mut (host, _)| host == from);
         let early = &mut self.booklet.early;
         if early.iter().all(|it| it.bundle != bundle) {
             early.truncate(1);

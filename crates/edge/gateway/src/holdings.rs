@@ -3,7 +3,7 @@
 //! A manifest comes into force once the gateway has every part that it names. Until then a part that has come early may only
 //! tighten. This has no clock, links or disk, and `models::manifests` tries it in every order of events.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
 use poletop_plan::manifest::{CheckedManifest, Manifest, Manifests};
@@ -24,6 +24,9 @@ pub struct Holdings {
     whole: Manifests,
     /// Those that are newer, oldest first.
     awaited: Vec<CheckedManifest>,
+    /// All that have come, by their site and its gateways, until a later one is in force. One that never comes into force may
+    /// still have the only word of a lift.
+    heard: BTreeMap<(SiteId, u64), Manifests>,
     /// The overrides on a disk that has no manifest, as an earlier release leaves it.
     inherited: BTreeSet<Subject>,
 }
@@ -45,7 +48,8 @@ pub enum Effect {
 impl Holdings {
     pub fn new(me: NodeId, stored: Manifests, overrides: impl Iterator<Item = Subject>) -> Holdings {
         let inherited = overrides.filter(|_| stored.newest().is_none()).collect();
-        Holdings { me, site: None, assigned: Revision(0), whole: stored, awaited: Vec::new(), inherited }
+        let (awaited, heard) = Default::default();
+        Holdings { me, site: None, assigned: Revision(0), whole: stored, awaited, heard, inherited }
     }
 
     pub fn to_store(&self) -> &Manifests {
@@ -101,6 +105,7 @@ impl Holdings {
     }
 
     pub fn hear(&mut self, new: CheckedManifest) {
+        self.heard.entry((new.site, new.gateways)).or_default().add(new.clone());
         let place = self.awaited.binary_search_by_key(&(new.version(), new.site), |it| (it.version(), it.site));
         if let (Err(place), true) = (place, self.may_come_into_force(&new)) {
             self.awaited.insert(place, new);
@@ -113,9 +118,10 @@ impl Holdings {
     /// What is in force goes on until another replaces it, but ends nothing more.
     pub fn distrust(&mut self, revocations: &Revocations) {
         self.awaited.retain(|it| !revocations.bars(it.sealer));
+        self.heard.values_mut().for_each(|all| all.retain(|it| !revocations.bars(it.sealer)));
     }
 
-    /// Puts the newest manifest in force of which it has every part. False if there is none to.
+    /// Puts the newest manifest in force of which it has every part. False if nothing has changed.
     pub fn settle(&mut self, parts: &impl Parts) -> bool {
         let is_whole = |it: &CheckedManifest| {
             self.is_named_by(it)
@@ -123,11 +129,31 @@ impl Holdings {
                 && it.bundle.is_none_or(|bundle| parts.has_rows(bundle))
         };
         let newest = self.awaited.iter().rposition(is_whole).and_then(|last| self.awaited.drain(..=last).next_back());
-        let Some(newest) = newest else { return false };
-        self.whole.add(newest);
-        self.inherited.clear();
-        self.drop_the_hopeless();
-        true
+        let has_another = newest.is_some();
+        if let Some(newest) = newest {
+            self.whole.add(newest);
+            self.inherited.clear();
+            self.drop_the_hopeless();
+        }
+        self.learn_from_the_older() || has_another
+    }
+
+    /// Keeps each that is for the same gateways as the one in force, and covers saves which that does not. False if there is none.
+    fn learn_from_the_older(&mut self) -> bool {
+        let Some((own, version)) = self.in_force().map(|it| ((it.site, it.gateways), it.version())) else {
+            return false;
+        };
+        let older = self.heard.get(&own).into_iter().flat_map(Manifests::iter).filter(|it| it.version() < version);
+        let news = Vec::from_iter(older.filter(|it| !self.whole.supersede(it)).cloned());
+        self.heard.values_mut().for_each(|all| all.retain(|it| it.version() > version));
+        self.heard.retain(|_, all| all.newest().is_some());
+        news.iter().for_each(|it| self.whole.add(it.clone()));
+        !news.is_empty()
+    }
+
+    #[cfg(test)]
+    pub fn heard(&self) -> impl Iterator<Item = &CheckedManifest> {
+        self.heard.values().flat_map(Manifests::iter)
     }
 
     pub fn effect(&self, piece: &Directive, revocations: &Revocations) -> Effect {

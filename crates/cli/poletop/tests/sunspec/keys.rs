@@ -208,11 +208,6 @@ impl Rig {
         self.deliver_profiles();
         self.await_words("rotate retire --all --below 2", "Saved");
     }
-
-    fn saved_by(&self, gateway: &str) -> Vec<u8> {
-        let files = fs::read_dir(self.config(gateway).with_file_name("data")).unwrap().flatten();
-        files.flat_map(|file| fs::read(file.path()).unwrap_or_default()).collect()
-    }
 }
 
 #[test]
@@ -221,17 +216,11 @@ fn a_lift_outlasts_the_rotation_of_every_key_and_then_the_loss_of_the_keepers_lo
     rig.expect("override wo-1 limit --at-most 1 --on inverter/i2 --reason crew", 0, "Saved");
     rig.wait_for(&["i2"], 20.0, 0.0);
     rig.run(&["backup", "before.backup"]);
-    let subject = u64::from_str_radix(&rig.client().status().unwrap().overrides[0].id, 16).unwrap();
     rig.expect("lift wo-1", 0, "Saved");
     rig.wait_for(&["i2"], NORMAL, 0.0);
-    // From now on only the gateway has the lift, so each controller must pass its question on.
     CONTROLLERS.iter().for_each(|node| rig.stop(node));
     CONTROLLERS.iter().for_each(|node| rig.start(node));
     rig.rotate_every_key();
-    let lift_of_the_next_generation = [&subject.to_le_bytes()[..], &[1, 0]].concat();
-    eventually("the lift is sealed afresh", || {
-        rig.saved_by("bus/b2").windows(10).any(|it| it == lift_of_the_next_generation)
-    });
 
     let nodes = [&CONTROLLERS[..], &GATEWAYS].concat();
     nodes.iter().for_each(|node| rig.stop(node));

@@ -1,9 +1,10 @@
 //! Makes today's ledger from that of the last earlier format. Mend it when a type of the ledger changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_earlier::keeper::format4 as old;
+use poletop_plan::directive::Subject;
 use poletop_plan::earlier::{
     all, command, device, node, number, operator_revocation, piece, revocation, state, subject, terms,
 };
@@ -51,7 +52,18 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         instalments: Vec::new(),
     };
     old.history.into_iter().for_each(|old| ledger.record(record(old)));
+    list_the_latest_lifts(&mut ledger);
     Some(ledger)
+}
+
+/// A gateway that was off during a lift may yet come back with the override, which has no position.
+fn list_the_latest_lifts(ledger: &mut Ledger) {
+    let lines = ledger.history.iter().map(|line| &line.record);
+    let asked = Vec::from_iter(lines.map(|line| Subject::of(&line.operator, &line.statement)));
+    let overrides = Arc::make_mut(&mut ledger.overrides);
+    let (known, lifted) = (BTreeSet::from_iter(&asked), overrides.lifted.clone());
+    let unrecorded = lifted.iter().filter(|it| !known.contains(it));
+    unrecorded.chain(asked.iter().filter(|it| lifted.contains(it))).for_each(|&it| overrides.list_by_name(it));
 }
 
 fn record(old::Record { revision, previous, unix_s, operator, what, statement, signature }: old::Record) -> Record {

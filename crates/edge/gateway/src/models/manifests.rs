@@ -255,9 +255,10 @@ impl Parts for Has<'_> {
 impl State {
     fn key(&self) -> impl Hash + PartialEq {
         let known = Vec::from_iter(self.holdings.all().map(|it| (it.version(), it.site)));
+        let heard = Vec::from_iter(self.holdings.heard().map(|it| (it.version(), it.site)));
         (
             self.history,
-            known,
+            (known, heard),
             self.holdings.to_store().iter().count(),
             self.assigned,
             &self.pieces,

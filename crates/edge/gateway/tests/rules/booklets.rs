@@ -96,6 +96,20 @@ fn a_malformed_timetable_is_not_taken_for_an_empty_one() {
 }
 
 #[test]
+fn a_host_with_rows_that_no_manifest_names_does_not_keep_anothers_out() {
+    let mut rig = Rig::new(scheduled(1));
+    let [old, new] = [10, 20].map(|save| bundle("keeper", 1, save, booklet(&[("i", save as f64)])));
+    rig.save(|manifest| manifest.bundle = Some(new.mark()));
+    let is_wanted = |rig: &mut Rig, host: usize, sealed: &SealedBundle| {
+        rig.say(host, Message::Schedules(ScheduleTalk::Offer(sealed.mark().edition)));
+        rig.hosts[host].wants_a_booklet
+    };
+    assert!(is_wanted(&mut rig, 0, &old));
+    rig.send_rows(&old);
+    assert_eq!([is_wanted(&mut rig, 0, &old), is_wanted(&mut rig, 1, &new)], [false, true]);
+}
+
+#[test]
 fn a_stream_of_saves_holds_back_neither_a_return_nor_a_lift() {
     for is_a_lift in [false, true] {
         let mut rig = Rig::new(scheduled(1));

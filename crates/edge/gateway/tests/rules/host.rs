@@ -319,6 +319,7 @@ pub struct Host {
     pub directive_talk: Vec<DirectiveTalk>,
     /// The digest of the rows that the gateway last said it has.
     pub booklet: u64,
+    pub wants_a_booklet: bool,
     /// How often the gateway has shown it its assignment.
     pub showings: usize,
 }
@@ -351,6 +352,7 @@ impl Host {
             confirmation: None,
             directive_talk: Vec::new(),
             booklet: 0,
+            wants_a_booklet: false,
             showings: 0,
         }
     }
@@ -396,8 +398,8 @@ impl Host {
                 }
                 Event::Message(_, Message::Headcount(HeadcountTalk::Gateway(_, it))) => self.confirmation = Some(it),
                 Event::Message(_, Message::Directives(talk)) => self.directive_talk.push(talk),
-                Event::Message(_, Message::Schedules(ScheduleTalk::Has { booklet, .. })) => {
-                    self.booklet = booklet.digest
+                Event::Message(_, Message::Schedules(ScheduleTalk::Has { booklet, wants })) => {
+                    (self.booklet, self.wants_a_booklet) = (booklet.digest, wants)
                 }
                 Event::Message(_, Message::Assignment(..)) => self.showings += 1,
                 Event::Message(_, Message::NoSuchDuty(channel)) => self.lacked = Some(channel),

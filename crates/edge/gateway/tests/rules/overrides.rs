@@ -5,7 +5,7 @@ use std::sync::Arc;
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::directive::{Confirmation, Directive, Headcount, Subject};
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, Subject};
 use poletop_plan::evidence::Evidence;
 use poletop_plan::manifest::{Era, Manifest, Named, Position, Summary, Version};
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach, Stop};
@@ -82,11 +82,12 @@ impl Rig {
     }
 
     /// A manifest that would lift all that the keepers will ever save.
-    fn give_a_thiefs_manifest(&mut self, sealer: &'static str) {
+    fn give_a_thiefs_manifest(&mut self, sealer: &'static str) -> DirectiveId {
         let mut plan = Plan { sealer, ..self.hosts[0].plan.clone() };
         (plan.saves.number, plan.saves.overrides) = (u64::MAX, Vec::new());
         plan.saves.coverage.add(entry(u64::MAX));
-        self.give_manifest(plan);
+        self.give_manifest(plan.clone());
+        plan.manifest().manifest.id()
     }
 
     /// They begin another era from these saves, with a plan above any that they have lost.
@@ -230,6 +231,28 @@ fn restored_keepers_neither_lift_an_override_that_they_have_lost_nor_bring_back_
         assert_eq!(rig.confirmation(), None);
         rig.restart(rig.disk.clone());
         rig.wait(START);
+    }
+}
+
+#[test]
+fn a_lift_that_only_a_host_still_knows_of_ends_an_override_whichever_manifest_comes_first() {
+    for comes_first in [true, false] {
+        let mut rig = long_limited_to(5.0);
+        let (backup, mut lifting) = (rig.keepers.saves.clone(), rig.hosts[0].plan.clone());
+        rig.impose(at_most(0.0));
+        lifting.saves = Manifest { number: 2, overrides: Vec::new(), ..rig.keepers.saves.clone() };
+        lifting.saves.coverage.add(entry(2));
+        // It names a slice that the gateway never gets.
+        lifting.revision += 1;
+        if comes_first {
+            rig.give_manifest(lifting.clone());
+        }
+        rig.restore_the_keepers(backup);
+        if !comes_first {
+            rig.give_manifest(lifting);
+        }
+        (0..10).for_each(|_| rig.compute(5.0));
+        assert_eq!(rig.equipment(), [5.0, 1.5]);
     }
 }
 
@@ -471,13 +494,20 @@ fn a_lift_outlasts_its_key_and_then_answers_restored_keepers() {
 #[test]
 fn a_thiefs_manifest_ends_nothing_once_its_key_is_retired() {
     let mut rig = stopped();
-    rig.give_a_thiefs_manifest("keeper");
+    let stolen = rig.give_a_thiefs_manifest("keeper");
     rig.retire_the_keepers_key();
     for _start in 0..2 {
+        rig.hosts.iter_mut().for_each(|host| host.directive_talk.clear());
         rig.give_a_thiefs_manifest("keeper");
         assert_eq!(rig.after_its_stop_is_sealed_afresh(), 0.0);
         rig.restart(rig.disk.clone());
         rig.wait(LEASE + START);
+        let passes_it_on = |talk: &DirectiveTalk| match talk {
+            DirectiveTalk::Give(Given::Manifest(it)) => it.manifest.number == u64::MAX,
+            DirectiveTalk::Offer(ids) => ids.contains(&stolen),
+            _ => false,
+        };
+        assert!(!rig.hosts.iter().flat_map(|host| &host.directive_talk).any(passes_it_on));
     }
 }
 
@@ -522,8 +552,37 @@ fn a_device_that_another_override_keeps_out_of_its_bounds_does_not_confirm_it() 
     assert_eq!(rig.confirmation(), Some((0, 1)));
 }
 
+/// A stop goes out before it is saved, so manifests list its lift by name, and the keepers list only the last 64.
+fn limit_as_a_stop_comes_back(later_lifts: u64) -> f64 {
+    let (mut rig, stop) = (long_limited_to(5.0), Directive { saved: None, ..at_most(0.0) });
+    rig.impose(stop.clone());
+    for subject in 1..=1 + later_lifts {
+        rig.save(|manifest| {
+            manifest.overrides.clear();
+            manifest.lifted = (subject.saturating_sub(63).max(1)..=subject).map(Subject).collect();
+        });
+        rig.compute(5.0);
+    }
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    rig.give(stop);
+    rig.compute(5.0);
+    rig.equipment()[0]
+}
+
 #[test]
-fn a_lifted_stop_cannot_come_back_after_any_number_of_other_lifts() {
+fn a_stop_that_is_lifted_by_name_cannot_come_back() {
+    assert_eq!(limit_as_a_stop_comes_back(63), 5.0);
+}
+
+#[test]
+fn known_issue_a_stop_cannot_come_back_after_a_hundred_later_stops() {
+    poletop_known::Issue { measure: "kW that the stop takes back", right: 0.0, worst: 5.0 }
+        .is(5.0 - limit_as_a_stop_comes_back(100));
+}
+
+#[test]
+fn a_lifted_override_cannot_come_back_after_any_number_of_other_lifts() {
     let mut rig = stopped();
     for subject in 1..40 {
         rig.impose(piece(subject + 1, (None, Some(9.0)), "i"));
@@ -817,6 +876,9 @@ fn an_old_disks_lower_bound_raises_nothing_once_a_permit_has_left_it_out() {
         rig.restart(old);
         rig.after_answers_for(10);
         assert!(rig.written().iter().all(|&(value, _)| value <= 5.0), "raised by a lifted override");
+        if hosts_have_the_lift {
+            assert_eq!(rig.last().value.to_f64(), 5.0);
+        }
         rig.lift(2);
         assert_eq!(rig.after_answers_for(1), 5.0);
     }
