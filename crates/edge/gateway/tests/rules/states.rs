@@ -14,6 +14,8 @@ use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
 use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 const TIMER: StateKind = StateKind::Timer { atom: TimedAtom { digest: 1, thresholds: Vec::new() }, is_afresh: true };
+const DEFAULT_TIMER: StateKind =
+    StateKind::Timer { atom: TimedAtom { digest: 1, thresholds: Vec::new() }, is_afresh: false };
 
 fn numbers<T: FromIterator<Number>>(values: &[f64]) -> T {
     values.iter().copied().map(Number::from_f64).collect()
@@ -407,9 +409,51 @@ fn a_timer_starts_again_once_the_gateways_clock_is_found_to_have_stood_still() {
     assert_eq!(x(&rig), 2.0);
 }
 
+#[test]
+fn a_default_timer_that_loses_sight_of_its_atom_counts_again_and_is_missing_meanwhile_if_it_had_ended() {
+    let nobody_watches = |rig: &mut Rig| rig.wait(ms(4_000));
+    let its_clock_stands_still = |rig: &mut Rig| {
+        rig.pause_with_its_clock(ms(4_000));
+        rig.say(0, Message::Ping);
+        rig.wait(ms(300));
+    };
+    let faults = [nobody_watches as fn(&mut Rig), its_clock_stands_still];
+    for (fault, had_ended) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new(declaring_as(DEFAULT_TIMER, 1, "s", "y", 12.0));
+        command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
+        let since = rig.now;
+        hold(&mut rig, since, if had_ended { 110 } else { 80 });
+        fault(&mut rig);
+        hold(&mut rig, since, 40);
+        let has_ended = rig.gateway.read_own(&input("s", &["x"])).map(|row| row[0].to_f64() == 12.0);
+        assert_eq!(has_ended, (!had_ended).then_some(false));
+        hold(&mut rig, since, 70);
+        assert_eq!(x(&rig), 12.0);
+    }
+}
+
+#[test]
+fn a_missed_change_does_not_let_a_default_timer_end_early() {
+    let plan = |revision| declaring_as(DEFAULT_TIMER, revision, "s", "y", 6.0);
+    for is_certain in [false, true] {
+        let mut rig = Rig::new(plan(1));
+        command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
+        let since = rig.now;
+        hold(&mut rig, since, 32);
+        let missed = vec![Narrowing { revision: Revision(2), is_certain, timers: vec![0] }];
+        rig.say(0, Message::Assignment(Box::new(plan(3).sealed()), Vec::new(), Vec::new(), missed));
+        rig.deploy(plan(3));
+        hold(&mut rig, since, 30);
+        let row = rig.gateway.read_own(&input("s", &["x"]));
+        assert!(row.as_ref().is_none_or(|row| row[0].to_f64() < 6.0), "{row:?}, {is_certain}");
+        hold(&mut rig, since, 15);
+        assert_eq!(x(&rig), 6.0);
+    }
+}
+
 /// A timer that was reset just now. It starts at 2.
 fn with_timer() -> Rig {
-    let mut rig = Rig::new(declaring_as(TIMER, 1, "s", "y", 1_000.0));
+    let mut rig = Rig::new(declaring_as(DEFAULT_TIMER, 1, "s", "y", 1_000.0));
     command(&mut rig, 0, rate(1.0));
     command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
     rig
