@@ -76,6 +76,7 @@ Over 300 jumps a second apart, a gateway draws at most 65 permits, where the tes
 that gets one record of about 600 bytes at each start, unless it has the same already.
 
 The devices that a gateway may write to were to be in the record too. They stay in the check-ins, unsigned. They count only if two hosts agree in any case, and they carry the plan's revision, so every fact would have cost every gateway a signature.
+A jump that an older plan makes in an earlier form of a redeclared state is still reported first, and saved at once afterwards.
 Of its commands the record has only the newest stamp, which is all that a start uses.
 
 ### Rows of earlier releases
@@ -90,6 +91,13 @@ The keepers' drops become the list that assignments carry, and the copies that t
 It found two holes in the design. A start with an old assignment set a row early, over a later one that its host had kept from after a drop. The newer assignment then voided the result, and the later row had gone.
 So a `next` before the first permit now waits until the hosts have been read, and is not obeyed if the row is from a later revision.
 And if the keepers had no copy at a release, nothing put the new gateway's early jump ahead of the old one's permit. The rule about moves had looked only at whether the nearer row lacked a permit.
+
+## The search and the outside check
+
+Of 260 new seeds from the ranges 2, 20, 40 and 50 million, four miss promise 1 by under a second, and none fails otherwise. None of the four has a `kept` state, and three fail on `1dd232bf` too.
+
+The outside check's `known`, with seed 1966, ran once on a crowded machine. It counts as void, since its recorder was 0.16 s late. Empty disks with no keeper wrote their fail-safes in all 237 cases, and no `kept` count fell in 4,040.
+Old disks still wrote one fail-safe after the new gateway, in 50 cases of 400. They reach nobody, and the device shows a running lease. A sound disk that is cut off sees just the same, and promise 2 then demands the write, so no record can help.
 
 ## What went wrong on the way
 
