@@ -3,7 +3,8 @@
 **The problem.** A tester (a model) who wrote none of the code gave the stop to a program that also discharged a battery. The command said that every device had
 confirmed it, and exited with 0, while the battery went on at 5 kW. A stop was an override of the one output named `limit`.
 
-**The rule.** `limit` goes to 0. Any other leased output goes to its `stop VALUE`, is left running by `stop none`, and otherwise goes to its fail-safe, which counts as stopped only if it is 0.
+**The rule.** `limit` goes to 0. Any other leased output goes to its `stop VALUE`, is left running by `stop none`, and otherwise is kept between 0 and its fail-safe, which counts as stopped only if it is 0.
+At first that last kind went to its fail-safe. A second tester showed that the stop then raised a charger that its rules held at 0 for a hot cable (`stop_raises_a_charger_to_its_failsafe`).
 
 ## Where the values are written down
 
@@ -20,8 +21,9 @@ The plan can then loosen a stop, so something must prevent that.
 | The gateway remembers the value at which it stopped | An empty disk forgets it, and a gateway that was cut off never knew it. |
 | **The keepers refuse the deploy** | Chosen. They compare the two plans, which costs one more compile, and only while a stop is in force and the program has such an output. A stop may be saved while a deploy compiles, and that deploy is then judged again. |
 
-**Limits.** A fact that changes a fail-safe moves an output that has no `stop` value, and the next count says so. A stop that no leader has saved yet holds up no deploy.
-The judge takes such an output's fail-safe as the plan declares it, so it would wrongly fail a run in which a schedule or a state bounds that during a stop.
+A `put` or a `delete` is judged in the same way if such a fail-safe reads any fact (`a_fact_restarts_a_battery_under_a_stop`).
+
+**Limits.** The end of a lifetime can still change such a fail-safe, and the next count says so. A stop that no leader has saved yet holds up nothing.
 
 ## Counting
 
@@ -40,3 +42,4 @@ The refusal is kept apart from the checks, as a program's `hazards`, because kee
 | changed | why |
 | --- | --- |
 | The outside check's outputs `probe`, `wide`, `export` and `spare` are declared `stop none` | They are instruments, and its judge expects them to run on through a stop, as they did. |
+| In `stops.rs`, an output at -5 with a fail-safe of 2 is stopped at 0, and one with -2 at that | A stop no longer moves an output away from 0. The judge has the same bounds. |

@@ -11,6 +11,8 @@
 | Always wait until it is in force | Every `put` would take the rollout's time, and up to the deadline while any gateway of the feeder is dead. |
 | Exit with 4 by default | One dead gateway would fail every script that puts a fact on its feeder. |
 
-**Limits.** A device counts if its scope's plan has changed, so a tag under a feeder-wide rule names that whole feeder's silent devices. A `put` that changes no plan, such as of a row that is in force, asks nobody.
+**Limits.** A device counts if its scope's plan has changed, so a tag under a feeder-wide rule names that whole feeder's silent devices. A `put` that changes no plan, such as of a row that is in force, asks nobody unless it has `--wait`. Then it waits for every device, so any dead gateway makes it exit with 4.
 
-**Test.** `put_says_only_saved_of_a_tag_that_an_area_cannot_get`.
+A second tester found that such a repeat had exited with 0, and so had a switching that brought a silent device under an override. After a switching, each device that an override bounds now counts too.
+
+**Tests.** `put_says_only_saved_of_a_tag_that_an_area_cannot_get`, `a_repeated_tag_hides_that_its_switch_is_out_of_reach` and `put_waits_for_no_override_that_its_switching_brings`.

@@ -1,4 +1,4 @@
-//! What a stop does with outputs other than `limit`, as if it were one more override for each value that it holds any at.
+//! What a stop does with outputs other than `limit`, as if it were one more override for each pair of bounds that it sets.
 
 use std::collections::BTreeMap;
 
@@ -13,32 +13,29 @@ use crate::revisions::{Prepared, prepare};
 /// By revision, each device with its gateway.
 type Members = BTreeMap<Revision, BTreeMap<String, String>>;
 
-/// One output of one device, and the value that a stop holds it at.
+/// One output of one device, and the bounds that a stop holds it within.
 struct Held {
     output: String,
     table: String,
     device: String,
-    value: Number,
+    allowed: Allowed,
 }
 
 /// Under the `first` revision that the stop may have met, and all later ones. A fact can change a fail-safe.
 pub fn stopped_outputs(record: &Record, first: Option<&Revision>) -> Vec<(Override, Members)> {
     let first = first.copied().unwrap_or_default();
     let none = || record.revisions.range(first..).map(|(&revision, _)| (revision, BTreeMap::new())).collect();
-    let (mut all, mut held) = (BTreeMap::<(String, Number), Members>::new(), Vec::new());
+    let (mut all, mut held) = (BTreeMap::<(String, Allowed), Members>::new(), Vec::new());
     for (&revision, saved) in &record.revisions {
         keep_the_dropped(&mut held, saved);
         held.extend(held_under(record, revision, saved));
         let gateways = Gateways::of(&saved.grid);
-        for Held { output, table, device, value } in held.iter().filter(|_| revision >= first) {
-            let members = all.entry((output.clone(), *value)).or_insert_with(none);
+        for Held { output, table, device, allowed } in held.iter().filter(|_| revision >= first) {
+            let members = all.entry((output.clone(), *allowed)).or_insert_with(none);
             members.entry(revision).or_default().insert(device.clone(), gateways.name(table, device));
         }
     }
-    let as_an_override = |((output, value), members)| {
-        let allowed = Allowed { at_least: Some(value), at_most: Some(value) };
-        (Override { output, allowed, ..Override::stop() }, members)
-    };
+    let as_an_override = |((output, allowed), members)| (Override { output, allowed, ..Override::stop() }, members);
     all.into_iter().map(as_an_override).collect()
 }
 
@@ -66,13 +63,15 @@ fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<Held> {
         for (id, output) in program.relations.iter().enumerate().filter(|(_, it)| is_held(it)) {
             let table = &program.relations[output.device_table().expect("an output has devices")].name;
             for device in reference.devices(id) {
-                let value = if let Stop::At(value) = output.stop {
-                    Some(value)
-                } else {
-                    reference.failsafe(&output.name, device)
+                let ends = match output.stop {
+                    Stop::At(value) => Some((value, value)),
+                    _ => {
+                        reference.failsafe(&output.name, device).map(|it| (it.min(Number::ZERO), it.max(Number::ZERO)))
+                    }
                 };
                 let (output, table, device) = (output.name.clone(), table.clone(), device.to_owned());
-                held.extend(value.map(|value| Held { output, table, device, value }));
+                let allowed = ends.map(|(least, most)| Allowed { at_least: Some(least), at_most: Some(most) });
+held.extend(allowed.map(|allowed| Held { output, table, device, allowed }));
             }
         }
         held

@@ -17,7 +17,7 @@ pub const LOST_STOP: &str = "lost-stop";
 /// What a stop does with an output other than `limit`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stop {
-    /// Its declaration does not say. It counts as stopped only if that is 0.
+    /// Its declaration does not say, so it is kept between 0 and its fail-safe. It counts as stopped only if that is 0.
     #[default]
     Failsafe,
     At(Number),
@@ -68,7 +68,14 @@ pub struct Cover {
 }
 
 impl Stop {
-    /// `None` if it leaves the output running.
+    /// `None` if it leaves the output running. With no value given, it moves no output away from 0.
+    pub fn allowed(self, failsafe: Option<Number>) -> Option<Allowed> {
+        let value = self.value(failsafe)?;
+        let other = if self == Stop::Failsafe { Number::ZERO } else { value };
+        Some(Allowed { at_least: Some(value.min(other)), at_most: Some(value.max(other)) })
+    }
+
+    /// The furthest from 0 that it allows.
     pub fn value(self, failsafe: Option<Number>) -> Option<Number> {
         match self {
             Stop::Failsafe => failsafe,
@@ -83,13 +90,12 @@ impl Override {
         [STOP, LOST_STOP].contains(&&*self.name) && self.output == LIMIT && self.allowed == Allowed::NO_POWER
     }
 
-    /// What it says of one output that it [bounds](Piece::bounds), which a stop holds at this value. `None` if it leaves that alone.
-    pub fn applied_to(&self, output: &str, stopped_at: Option<Number>) -> Option<Override> {
+    /// What it says of one output that it [bounds](Piece::bounds), and that a stop holds within these bounds. `None` if it leaves that alone.
+    pub fn applied_to(&self, output: &str, stopped: Option<Allowed>) -> Option<Override> {
         if self.output == output {
             return Some(self.clone());
         }
-        let allowed = Allowed { at_least: Some(stopped_at?), at_most: stopped_at };
-        Some(Override { output: output.to_owned(), allowed, ..self.clone() })
+        Some(Override { output: output.to_owned(), allowed: stopped?, ..self.clone() })
     }
 }
 

@@ -19,7 +19,7 @@ const GLANCE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Reaching {
-    /// Wait up to this long, as in 30s, until every device that it changes follows it. Exit with 4 if some do not
+    /// Wait up to this long, as in 30s, until every device that it changes follows it, or all devices if it changes none. Exit with 4 if some do not
     #[arg(long, value_name = "TIME", value_parser = span, num_args = 0..=1, default_missing_value = "1m")]
     wait: Option<Duration>,
     /// End as soon as it is saved, without asking which devices are out of reach
@@ -53,7 +53,11 @@ impl Reaching {
     fn follow(&self, client: &Client, revision: u64) -> Option<Reach> {
         let (client, began) = (client.another().with_patience(PATIENCE), Instant::now());
         loop {
-            let reach = client.reach(revision);
+            let mut reach = client.reach(revision);
+            // It may repeat a change that has yet to arrive, and nothing says which devices that was for.
+            if self.wait.is_some() && reach.as_ref().is_ok_and(|it| it.devices == 0) {
+                reach = client.reach(0);
+            }
             if reach.as_ref().is_ok_and(|it| it.in_force == it.devices) || Some(began.elapsed()) >= self.wait {
                 return reach
                     .inspect_err(|why| remark(&format!("warning: which devices have it is not known: {why}")))
@@ -76,7 +80,6 @@ impl Reaching {
         let mut lines = named("OUT OF REACH, and perhaps going on without it", out_of_reach);
         match self.wait {
             None => {}
-            Some(_) if *devices == 0 => lines.push("It changes no device's plan, so none was asked".to_owned()),
             Some(_) if in_force == devices => {
                 lines.push(format!("In force at {in_force} of {}", counted(*devices, "device")))
             }

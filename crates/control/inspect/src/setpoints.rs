@@ -62,8 +62,8 @@ impl Output {
         let table = program.relation_named(name).and_then(|output| program.relations[output].device_table());
         let device =
             table.map(|table| DeviceName { table: program.relations[table].name.as_str().into(), id: id.clone() });
-        let stopped_at = self.kind.stop().value(self.kind.failsafe());
-        device.map(|device| saved.overrides_of(&device, name, stopped_at)).unwrap_or_default()
+        let stopped = self.kind.stop().allowed(self.kind.failsafe());
+        device.map(|device| saved.overrides_of(&device, name, stopped)).unwrap_or_default()
     }
 
     /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed.
@@ -154,7 +154,7 @@ impl Picture<'_> {
             }
             let output = self.world.dropped.iter().find(|it| it.name == **name)?;
             let device = DeviceName { table: output.table.as_str().into(), id: id.clone() };
-            let allowed = self.overrides.allowed(&device, name, output.stop.value(Some(Number::from_f64(failsafe))));
+            let allowed = self.overrides.allowed(&device, name, output.stop.allowed(Some(Number::from_f64(failsafe))));
             allowed.includes(Number::from_f64(failsafe)).then_some(failsafe)
         };
         let standing = |port: &Port, setpoint: Setpoint| Standing {

@@ -231,6 +231,8 @@ impl Keeper {
         let mut snapshot = self.ledger().snapshot(self.clock.time, self.rollout.due, copy);
         snapshot.lost_up_to = self.lost_up_to();
         snapshot.overrides = self.bounds().into();
+        snapshot.are_overrides_spreading =
+            !self.have_been_covered(&self.ledger().overrides, self.ledger().content.rewired());
         snapshot.schedules = self.saved_schedules();
         snapshot.sealed = self.published_plan().cloned().unwrap_or_default();
         snapshot

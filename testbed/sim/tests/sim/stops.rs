@@ -15,7 +15,8 @@ fn output(name: &str, clause: &str, failsafe: i32) -> String {
 
 fn with_other_outputs(length: f64) -> Stage {
     let mut stage = Stage::village("curtail", length);
-    let outputs = [("plain", "", 0), ("given", "stop 1", 3), ("spared", "stop none", 0), ("floor", "", 2)];
+    let outputs =
+        [("plain", "", 0), ("given", "stop 1", 3), ("spared", "stop none", 0), ("floor", "", -2), ("other", "", 2)];
     stage.0.program.text.extend(outputs.map(|(name, clause, failsafe)| output(name, clause, failsafe)));
     stage
 }
@@ -29,8 +30,8 @@ fn values(outcome: &Outcome, output: &str) -> Vec<f64> {
 #[test]
 fn a_stop_holds_each_leased_output_as_it_is_declared_until_it_is_lifted() {
     let outcome = with_other_outputs(5.0).impose(1.0, Override::stop()).lift(3.0, "stop").play();
-    let all = ["plain", "given", "spared", "floor"].map(|output| values(&outcome, output));
-    assert_eq!(all, [vec![0.0, -5.0], vec![1.0, -5.0], vec![], vec![2.0, -5.0]]);
+    let all = ["plain", "given", "spared", "floor", "other"].map(|output| values(&outcome, output));
+    assert_eq!(all, [vec![0.0, -5.0], vec![1.0, -5.0], vec![], vec![-2.0, -5.0], vec![0.0, -5.0]]);
 }
 
 #[test]

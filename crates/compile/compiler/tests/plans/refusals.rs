@@ -73,7 +73,7 @@ fn a_live_input_that_makes_a_plan_too_large_is_named_with_the_remedy() {
     let with_facts = example("switching");
     assert!(compile(&with_facts, &grid, &Options::default()).is_ok());
 
-    let live = with_facts.source.text.replace("fact position", "input position");
+    let live = with_facts.source.text.replace("fact position", "input position").replace(" topology.", ".");
     let refusal = compile(&check("live.rules", &live).unwrap(), &grid, &Options::default()).err().unwrap().to_string();
     assert!(refusal.contains("`position` is a live input, and it decides the rows of `on`"), "{refusal}");
     assert!(refusal.contains("declare it as a `fact`") && !refusal.contains("share no variable"), "{refusal}");

@@ -292,7 +292,7 @@ impl Job {
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
-                if edits.iter().any(Edit::is_deploy) && stopping::could_be_loosened(&self.content) {
+                if stopping::could_loosen(edits, &self.content, &program) {
                     product.assumes_no_stop = !self.overrides.iter().any(Outline::is_a_stop);
                     if !product.assumes_no_stop {
                         stopping::check(&self.content, plan)?;

@@ -1,21 +1,35 @@
-//! While a stop is in force, a deploy is refused if it would hold any output further from 0, or not at all.
+//! While a stop is in force, a deploy or a fact is refused if it would hold any output further from 0, or not at all.
 //!
 //! A stop itself says only that `limit` is 0. What it does with any other output is in the plan.
 
 use std::collections::BTreeMap;
 
 use poletop_compiler::Plan;
-use poletop_language::{Diagnostic, Diagnostics, LIMIT, Number, Role, Stop};
+use poletop_language::{Diagnostic, Diagnostics, Kind, LIMIT, Number, Program, Role, Rule, Stop};
 use poletop_plan::Output;
 
 use super::compile;
-use crate::ledger::Content;
+use crate::ledger::{Content, Edit};
 
-/// Whether there is an output, set or dropped, that only its plan stops.
-pub(super) fn could_be_loosened(content: &Content) -> bool {
+/// Whether these could move an output that only its plan stops. The end of a lifetime can too, and cannot be refused.
+pub(super) fn could_loosen(edits: &[Edit], content: &Content, new: &Program) -> bool {
+    if !edits.iter().any(Edit::is_deploy) {
+        let is_a_fact = |edit: &Edit| matches!(edit, Edit::Put(_) | Edit::Lift { .. } | Edit::Delete { .. });
+        return edits.iter().any(is_a_fact) && is_stopped_by_a_fact(new);
+    }
     let mut relations = content.program().into_iter().flat_map(|program| program.relations);
     relations.any(|it| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never)
         || content.dropped.values().any(|it| it.name != LIMIT && it.stop != Stop::Never)
+}
+
+/// Whether a fact could change the fail-safe of an output with no `stop` clause.
+fn is_stopped_by_a_fact(program: &Program) -> bool {
+    let bounds_a_stop = |rule: &&Rule| {
+        let output = &program.relations[rule.head];
+        output.name != LIMIT && output.stop == Stop::Failsafe && (rule.failsafe || program.bounds_failsafe(rule))
+    };
+    let read = program.rules.iter().filter(bounds_a_stop).flat_map(Rule::reads).map(|atom| atom.relation);
+    program.relations_behind(read).into_iter().any(|it| program.relations[it].kind == Kind::Fact)
 }
 
 pub(super) fn check(before: &Content, plan: &Plan) -> Result<(), Diagnostics> {

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use poletop_language::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
@@ -30,22 +29,27 @@ impl PartialEq for Bounds {
 }
 
 impl Bounds {
+    /// Whether any is on some rows, and not on every device.
+    pub fn has_any_on_rows(&self) -> bool {
+        self.pieces.iter().any(|(_, piece)| piece.reach != Reach::Everywhere)
+    }
+
     /// One for each piece.
     pub(crate) fn outlines(&self) -> Vec<crate::overrides::Outline> {
         self.pieces.iter().map(|(_, piece)| crate::overrides::Outline::of_a_piece(piece)).collect()
     }
 
-    /// Each comes once, with what it says of this output, which a stop holds at that value.
-    pub fn overrides_of(&self, device: &DeviceName, output: &str, stopped_at: Option<Number>) -> Vec<Override> {
+    /// Each comes once, with what it says of this output, which a stop holds within those bounds.
+    pub fn overrides_of(&self, device: &DeviceName, output: &str, stopped: Option<Allowed>) -> Vec<Override> {
         let by_id = self.by_id.get_or_init(|| self.index());
         let places = [None, Some(device.id.clone())].into_iter().filter_map(|id| by_id.get(&id)).flatten();
         let its = places.map(|&place| &self.pieces[place]).filter(|(_, piece)| piece.bounds(device, output));
         let each = BTreeMap::from_iter(its.map(|(subject, piece)| (subject, &piece.of)));
-        each.into_values().filter_map(|it| it.applied_to(output, stopped_at)).collect()
+        each.into_values().filter_map(|it| it.applied_to(output, stopped)).collect()
     }
 
-    pub fn allowed(&self, device: &DeviceName, output: &str, stopped_at: Option<Number>) -> Allowed {
-        self.overrides_of(device, output, stopped_at).into_iter().map(|it| it.allowed).collect()
+    pub fn allowed(&self, device: &DeviceName, output: &str, stopped: Option<Allowed>) -> Allowed {
+        self.overrides_of(device, output, stopped).into_iter().map(|it| it.allowed).collect()
     }
 
     fn index(&self) -> BTreeMap<Option<Arc<str>>, Vec<usize>> {

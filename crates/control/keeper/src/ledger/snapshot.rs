@@ -34,6 +34,9 @@ pub struct Snapshot {
     /// With any that have been passed on, and are not known to be saved.
     #[serde(skip)]
     pub overrides: Arc<Bounds>,
+    /// Whether they may yet have to cover devices that the last deploy or switching has brought to their rows.
+    #[serde(default)]
+    pub are_overrides_spreading: bool,
     /// The records of overrides and lifts that are saved, and get their revisions once a compile has ended.
     #[serde(skip)]
     pub unnumbered: Vec<Record>,
@@ -118,6 +121,7 @@ impl Ledger {
             revision: self.revision,
             due,
             copy,
+            are_overrides_spreading: false,
             has_lost_changes: self.loss.is_some(),
             lost_up_to: None,
             content: self.content.clone(),
@@ -144,6 +148,11 @@ impl Snapshot {
 
     pub fn shadow(&self) -> Option<&ProgramText> {
         self.content.shadow.as_ref().map(|(_, program)| &**program)
+    }
+
+    /// Whether this revision or a later one may have moved devices to another feeder.
+    pub fn has_switched_since(&self, revision: Revision) -> bool {
+        self.content.switched >= revision
     }
 
     /// The outputs that were ever left unwritten. The program in force may set some of them again.
@@ -190,6 +199,7 @@ impl Snapshot {
             due,
             copy,
             has_lost_changes,
+            are_overrides_spreading: false,
             lost_up_to: None,
         })
     }
