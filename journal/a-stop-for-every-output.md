@@ -43,3 +43,6 @@ The refusal is kept apart from the checks, as a program's `hazards`, because kee
 | --- | --- |
 | The outside check's outputs `probe`, `wide`, `export` and `spare` are declared `stop none` | They are instruments, and its judge expects them to run on through a stop, as they did. |
 | In `stops.rs`, an output at -5 with a fail-safe of 2 is stopped at 0, and one with -2 at that | A stop no longer moves an output away from 0. The judge has the same bounds. |
+| The search's random programs get `stop none`, and a `take` where keepers demand one | A random deploy loosens nearly any stop, and was rightly refused. So the search stops only `limit`, as before, and the outputs that it adds for schedules and in the examples. |
+| The search's output `allowed` has a fail-safe of 0 for -1 | It has no `take`, and was refused for ignoring its schedule. |
+| A plan that `switching.rules` makes too large with a live `position` is tried without `topology` | The checks now refuse a live topology before the compiler sees it. |

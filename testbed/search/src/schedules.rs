@@ -76,7 +76,7 @@ fn with_a_schedule(program: &ProgramText, table: &str, is_optional: bool, bounds
     let mut rules = format!(
         "schedule {NAME}({table}; kw: 0..1000) at {table}{optional}.\n\
          output allowed({table}; kw: number) at {table}.\n\
-         failsafe allowed(D, -1) if {device}.\n\
+         failsafe allowed(D, 0) if {device}.\n\
          allowed(D, Kw) if {NAME}(D, Kw).\n\
          allowed(D, 2000) if {device}, not {NAME}(D, _).\n"
     );

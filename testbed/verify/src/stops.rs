@@ -71,7 +71,7 @@ fn held_under(record: &Record, revision: Revision, saved: &Saved) -> Vec<Held> {
                 };
                 let (output, table, device) = (output.name.clone(), table.clone(), device.to_owned());
                 let allowed = ends.map(|(least, most)| Allowed { at_least: Some(least), at_most: Some(most) });
-held.extend(allowed.map(|allowed| Held { output, table, device, allowed }));
+                held.extend(allowed.map(|allowed| Held { output, table, device, allowed }));
             }
         }
         held

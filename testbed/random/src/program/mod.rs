@@ -13,8 +13,10 @@ mod second_edition;
 mod views;
 mod walk;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::rc::Rc;
+
+use poletop_language::{LIMIT, Role};
 
 use crate::World;
 use crate::dice::Dice;
@@ -23,12 +25,18 @@ use crate::schema::{Declared, FACTS, INPUTS, Sort, TABLES};
 /// Drafts to try before settling for the best of them.
 const DRAFTS: usize = 12;
 
-/// Keepers refuse a new program whose fail-safe would ignore a fact. This gives each such output the `take` that they suggest.
+/// Makes a program one that keepers accept after any other. Each output whose fail-safe would ignore a fact gets a `take`, and
+/// a stop leaves all but `limit` running, since a random deploy would otherwise loosen it.
 pub fn deployable(mut text: String) -> String {
     let Ok(program) = poletop_language::check("random.rules", &text) else { return text };
-    let end_of_output = |(rule, _): (usize, _)| program.relations[program.rules[rule].head].span.end;
-    for end in BTreeSet::from_iter(program.loose_restraints().into_iter().map(end_of_output)).into_iter().rev() {
-        text.insert_str(end, " take min");
+    let loose = Vec::from_iter(program.loose_restraints().into_iter().map(|(rule, _)| program.rules[rule].head));
+    let leased = program.relations.iter().enumerate().filter(|(_, it)| it.has_setpoints() && it.role != Role::Hold);
+    let clauses = leased.map(|(id, output)| {
+        let take = if loose.contains(&id) { " take min" } else { "" };
+        (output.span.end, take.to_owned() + if output.name == LIMIT { "" } else { " stop none" })
+    });
+    for (end, clauses) in BTreeMap::from_iter(clauses).into_iter().rev() {
+        text.insert_str(end, &clauses);
     }
     text
 }

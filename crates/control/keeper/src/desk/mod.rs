@@ -238,6 +238,7 @@ impl Keeper {
         Job {
             task,
             overrides: if may_deploy { self.outlines_of_overrides() } else { Vec::new() },
+            has_a_stop: self.has_logged_a_stop(),
             unix_s: self.clock.wall.as_secs(),
             history,
             content: ahead.content.clone(),

@@ -69,8 +69,9 @@ pub struct Job {
     /// For a restore: the leader's calendar, and as much of its history as is needed, oldest first.
     pub(crate) unix_s: u64,
     pub(crate) history: Vec<crate::Record>,
-    /// Those that a deploy could give more devices, set against a fact, or loosen.
+    /// Those that a deploy could give more devices, or set against a fact.
     pub(crate) overrides: Vec<Outline>,
+    pub(crate) has_a_stop: bool,
 }
 
 /// What is kept from one job to the next, so that each does only what its change calls for.
@@ -293,7 +294,7 @@ impl Job {
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
                 if stopping::could_loosen(edits, &self.content, &program) {
-                    product.assumes_no_stop = !self.overrides.iter().any(Outline::is_a_stop);
+                    product.assumes_no_stop = !self.has_a_stop;
                     if !product.assumes_no_stop {
                         stopping::check(&self.content, plan)?;
                     }

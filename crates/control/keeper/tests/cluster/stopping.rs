@@ -3,7 +3,7 @@
 use poletop_keeper::{Answer, Change};
 
 use crate::bench::{Cluster, STANDARD, seconds};
-use crate::operator::{deploy, grid, program};
+use crate::operator::{delete, deploy, grid, program, put};
 
 fn text(clause: &str, failsafe: i32) -> String {
     format!(
@@ -65,4 +65,17 @@ fn a_new_program_whose_failsafe_ignores_a_tag_is_refused_whatever_is_confirmed()
     cluster.assert_refuses(Change::Shadow { program: program("next.rules", &tagged("")) }, "would ignore `tag`");
     let heeded = "failsafe limit(F, 0) if tag(F). failsafe limit(F, 1) if feeder(F, _), not tag(F).";
     cluster.save(deploy("next.rules", &tagged("").replace("failsafe limit(F, 1) if feeder(F, _).", heeded)));
+}
+
+#[test]
+fn a_fact_may_not_raise_the_failsafe_that_bounds_a_stopped_output() {
+    let mut cluster = running(
+        "table feeder(id; controller) at controller. fact fallback(feeder; kw: number) at feeder.
+        output export(feeder; kw: number) at feeder. export(F, 9) if feeder(F, _).
+        failsafe export(F, Kw) if fallback(F, Kw). failsafe export(F, 2) if feeder(F, _), not fallback(F, _).",
+    );
+    cluster.save(stop());
+    cluster.assert_refuses(put("fallback feeder=f1 kw=3"), "would move it to 3");
+    cluster.save(put("fallback feeder=f1 kw=0"));
+    cluster.assert_refuses(delete("fallback feeder=f1"), "would move it to 2");
 }

@@ -27,7 +27,8 @@ def story(poletop):
     needs(lambda: site.held("battery/bat", "discharge") == 5, "control")
     cluster.must("stop --reason fire")
     needs(lambda: site.held("battery/bat", "discharge") == 0, "the stop")
-    cluster.show("put fallback battery=bat kw=3")
+    if cluster.show("put fallback battery=bat kw=3").returncode == 3:
+        return "the `put` was never answered"
     if until(lambda: site.held("battery/bat", "discharge") != 0, 8):
         return f"under the stop, the battery discharges {site.held('battery/bat', 'discharge')} kW"
     return None
