@@ -34,6 +34,15 @@ pub struct Layout {
     unread: Vec<Unread>,
 }
 
+/// What the name of a column of times says of them.
+enum Said {
+    Nothing,
+    Zone(TimeZone),
+    Local,
+    /// Anything else in brackets, as in `Time (Hour Ending)`.
+    Unknown,
+}
+
 struct Unread {
     at: usize,
     name: String,
@@ -92,7 +101,8 @@ impl Layout {
             }
             _ => {}
         }
-        let zone = zone_of(from.into_iter().chain(until).map(|at| (&header[at], names[at].1.clone())), options)?;
+        let zone =
+            zone_of(&Vec::from_iter(from.into_iter().chain(until).map(|at| (&header[at], &names[at].1))), options)?;
         let is_read = |at: &usize| [from, until].contains(&Some(*at)) || values.contains(at);
         let unread = |at: usize| Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at])? });
         let unread = (0..header.len()).filter(|at| !is_read(at)).filter_map(unread).collect();
@@ -193,24 +203,44 @@ fn two_columns(name: &str) -> Box<Diagnostic> {
     Diagnostic::error(format!("two columns are called `{name}`")).into()
 }
 
-/// A name such as `Start (UTC)` or `start_utc`, apart from what it says of its zone, and that zone if it is beyond doubt.
-fn without_zone(name: &str) -> (String, Option<TimeZone>) {
+/// A name such as `Start (UTC)` or `start_utc`, apart from what it says of its times, and what that is.
+fn without_zone(name: &str) -> (String, Said) {
     if let Some((name, rest)) = name.split_once(['(', '[']) {
-        return (plain(name), zone_named(rest.trim_end().trim_end_matches([')', ']'])));
+        let rest = rest.trim_end().trim_end_matches([')', ']']);
+        let is_local = ["local", "local time"].iter().any(|it| are_alike(it, rest));
+        let otherwise = if is_local { Said::Local } else { Said::Unknown };
+        return (plain(name), zone_named(rest).map_or(otherwise, Said::Zone));
     }
     let name = plain(name);
-    let without = |suffix: &str| Some(name.strip_suffix(suffix)?.to_owned());
-    let in_utc = without("utc").or(without("gmt")).or(name.strip_prefix("utc").map(Into::into));
-    in_utc.map_or_else(|| (without("local").unwrap_or(name.clone()), None), |name| (name, Some(TimeZone::UTC)))
+    let in_utc = name.strip_suffix("utc").or(name.strip_suffix("gmt")).or(name.strip_prefix("utc"));
+    match (in_utc, name.strip_suffix("local")) {
+        (Some(rest), _) => (rest.into(), Said::Zone(TimeZone::UTC)),
+        (_, Some(rest)) => (rest.into(), Said::Local),
+        _ => (name, Said::Nothing),
+    }
 }
 
-/// `columns` are those of the times, each with the zone that its name gives.
-fn zone_of<'a>(
-    columns: impl Iterator<Item = (&'a str, Option<TimeZone>)>,
-    options: &Options,
-) -> Checked<Option<TimeZone>> {
+/// `columns` are those of the times, each with what its name says of them.
+fn zone_of(columns: &[(&str, &Said)], options: &Options) -> Checked<Option<TimeZone>> {
     let mut zone = options.zone.clone();
-    for (name, own) in columns.filter_map(|(name, zone)| Some((name, zone?))) {
+    for &(name, said) in columns {
+        let own = match said {
+            Said::Zone(own) => own,
+            Said::Unknown => {
+                let title = format!("what the column `{}` has in brackets is not understood", name.trim());
+                let help = "call it `from` if its times begin their rows, or `until` if they end them, and give their zone with --zone";
+                return Err(Diagnostic::error(title).help(help).into());
+            }
+            Said::Local
+                if columns.iter().any(|(_, other)| matches!(other, Said::Zone(_))) && options.zone.is_none() =>
+            {
+                let title = format!("the column `{}` may be in another zone than the other times", name.trim());
+                return Err(Diagnostic::error(title)
+                    .help("write both in one zone, and name it in both or with --zone")
+                    .into());
+            }
+            Said::Local | Said::Nothing => continue,
+        };
         let seasons = ["2030-01-15T00:00Z", "2030-07-15T00:00Z"].map(|time| time.parse().expect("it is a time"));
         let known = zone.get_or_insert(own.clone());
         if seasons.into_iter().any(|time| known.to_offset(time) != own.to_offset(time)) {

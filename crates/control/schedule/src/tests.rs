@@ -313,3 +313,24 @@ fn sound_files_that_look_a_little_like_those_mistakes_are_saved() {
         assert_eq!(read(text, each).err(), None, "{text}");
     }
 }
+
+#[test]
+fn what_a_header_says_of_its_times_is_understood_or_refused() {
+    let read = |header: &str, cells: &str, zone, each| rows(&format!("inverter,{header},kw\ni1,{cells},1"), zone, each);
+    for header in ["Timestamp (Hour Ending)", "Start (EST)", "Start Time (in UTC)", "End [UTC] less 1h", "from (MESZ)"]
+    {
+        let error = read(header, "2027-01-19 14:00", chicago(), Some("1h")).unwrap_err();
+        assert!(error.contains(&format!("`{header}` has in brackets")), "{error}");
+    }
+    for header in ["start_utc,end_local", "Start (local time),End (UTC)"] {
+        let error = read(header, "2027-01-19 14:00,2027-01-19 21:00", None, None).unwrap_err();
+        assert!(error.contains("may be in another zone"), "{error}");
+    }
+    for (header, cells, zone) in [
+        ("Start (Local),end_local", "2027-01-19 14:00,2027-01-19 15:00", chicago()),
+        ("start_local,end_local", "2027-01-19T14:00-06:00,2027-01-19T15:00-06:00", None),
+        ("Start (UTC),End (UTC),Price (USD)", "2027-01-19 20:00,2027-01-19 21:00,3", None),
+    ] {
+        assert_eq!(read(header, cells, zone, None), Ok(vec![(0, 3_600, 1.0)]), "{header}");
+    }
+}
