@@ -145,7 +145,7 @@ fn id(number: usize) -> String {
 fn packed(mut change: Change, programs: &[Program]) -> Change {
     if let Change::Schedule { relation, name, text, packed, .. } = &mut change {
         let read = |declared| Upload::read(name, text.as_bytes(), declared, Default::default());
-        if let Ok(upload) = Declared::find(programs, relation).and_then(read) {
+        if let Ok((upload, _)) = Declared::find(programs, relation).and_then(read) {
             (*text, *packed) = (upload.pack(), true);
         }
     }

@@ -3,7 +3,7 @@
 use csv::StringRecord;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Span};
-use poletop_language::conventions::{IF_A_REMARK, Qualifier, are_alike, plain, rank_as_a_bound};
+use poletop_language::conventions::{IF_A_REMARK, Qualifier, are_alike, plain, rank_as_a_bound, words};
 use poletop_language::{Diagnostic, Relation};
 
 use crate::times::{Times, is_a_time_of_day, zone_named};
@@ -15,10 +15,11 @@ const UNTIL: &[&str] = &["until", "end", "to"];
 const WHEN: &[&str] = &["time", "timestamp", "datetime", "mtu", "date", "interval", "period"];
 /// Parts of the names of columns whose numbers count through a day.
 const WITHIN_A_DAY: &[&str] =
-    &["hour", "hr", "he", "hh", "minute", "min", "period", "interval", "slot", "position", "sp", "time"];
+    &["hour", "hr", "he", "hh", "minute", "min", "period", "interval", "slot", "position", "sp"];
+/// Parts of the names of columns that are ignored whatever they hold.
+const REMARKS: &[&str] = &["note", "comment", "remark"];
 /// Parts of the names of columns whose times are not those of their rows.
-const ASIDE: &[&str] =
-    &["note", "comment", "remark", "issue", "creat", "updat", "modif", "publish", "sent", "receiv", "generat", "run"];
+const ASIDE: &[&str] = &["issue", "creat", "updat", "modif", "publish", "sent", "receiv", "generat", "run"];
 const DAY_S: i64 = 86_400;
 
 type Checked<T> = Result<T, Box<Diagnostic>>;
@@ -47,6 +48,8 @@ struct Unread {
     at: usize,
     name: String,
     topic: Topic,
+    /// Its name does not show it to be the start again, or a time in another zone.
+    may_be_the_end: bool,
 }
 
 /// What a column that is not read seems to be about, by its name.
@@ -60,6 +63,8 @@ enum Topic {
     Time {
         is_the_end: bool,
     },
+    /// When the row was made, sent or the like.
+    Aside,
     Unknown,
 }
 
@@ -104,9 +109,25 @@ impl Layout {
         let zone =
             zone_of(&Vec::from_iter(from.into_iter().chain(until).map(|at| (&header[at], &names[at].1))), options)?;
         let is_read = |at: &usize| [from, until].contains(&Some(*at)) || values.contains(at);
-        let unread = |at: usize| Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at])? });
+        let unread = |at: usize| {
+            let (name, said) = &names[at];
+            let may_be_the_end = matches!(said, Said::Nothing)
+                && rank_as_a_bound(name, FROM).is_none()
+                && !words(name).contains(&"local".into());
+            Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at])?, may_be_the_end })
+        };
         let unread = (0..header.len()).filter(|at| !is_read(at)).filter_map(unread).collect();
         Ok(Layout { width: header.len(), device: values.remove(0), from, until, values, zone, unread })
+    }
+
+    /// No check can know every column that matters, so whoever saves the file is told of all but its remarks.
+    pub fn warning(&self, file: &str) -> String {
+        let names =
+            Vec::from_iter(self.unread.iter().filter(|it| !it.name.is_empty()).map(|it| format!("`{}`", it.name)));
+        match names.is_empty() {
+            true => String::new(),
+            false => format!("warning: these columns of {file} are ignored: {}\n", names.join(", ")),
+        }
     }
 
     /// Refuses a row that a column which is not read gives another meaning than this span.
@@ -132,7 +153,15 @@ impl Layout {
                     is_another_length(cell, until - from).then_some("that it has another length")
                 }
                 Topic::Days => (until - from > DAY_S + 3_600).then_some("that it holds only on some days"),
-                Topic::Length | Topic::Time { .. } | Topic::Unknown => None,
+                Topic::Time { .. } | Topic::Unknown
+                    if self.until.is_none() && column.may_be_the_end && cell.contains(':') =>
+                {
+                    // Beside dates with no time of day, it is rather the start.
+                    let has_a_time = self.from.is_some_and(|at| !Times::is_midnight(&record[at]));
+                    let is_another_end = has_a_time && times.peek(cell).is_some_and(|at| from < at && at != until);
+                    is_another_end.then_some("that it ends at another time")
+                }
+                Topic::Length | Topic::Time { .. } | Topic::Aside | Topic::Unknown => None,
             };
             if let Some(verdict) = verdict {
                 let title =
@@ -165,10 +194,10 @@ impl Layout {
                 continue;
             }
             let (cell, bound) = (record[column.at].trim(), [from, until][side]);
-            let is_a_count = cell
-                .trim_start_matches(['H', 'E', 'h', 'e', ' '])
-                .parse::<f64>()
-                .is_ok_and(|it| it > 0.0 && it <= 2_400.0);
+            let count = if is_named { cell } else { cell.trim_start_matches(['H', 'E', 'h', 'e', ' ']) };
+            let is_a_count = (is_named || count.starts_with(|it: char| it.is_ascii_digit()))
+                && has_only_small_numbers(count)
+                && times.peek(cell).is_none();
             let mut is_later_that_day =
                 || times.peek(cell).is_some_and(|at| (bound + 1..bound + DAY_S).contains(&at) && at != until);
             // A row that begins at midnight and lasts for less than a day has no other use for a bare count.
@@ -256,22 +285,18 @@ fn zone_of(columns: &[(&str, &Said)], options: &Options) -> Checked<Option<TimeZ
 
 /// `None` for a remark.
 fn topic_of(name: &str) -> Option<Topic> {
-    let spaced = name.chars().zip([' '].into_iter().chain(name.chars())).flat_map(|(letter, before)| {
-        (letter.is_uppercase() && before.is_lowercase()).then_some(' ').into_iter().chain([letter])
-    });
-    let name = String::from_iter(spaced).to_lowercase();
-    let words = Vec::from_iter(name.split(|it: char| !it.is_alphabetic()).map(|word| word.trim_end_matches('s')));
+    let (whole, words) = (name, words(name));
+    let (name, words) = (words.join(" "), Vec::from_iter(words.iter().map(|word| word.trim_end_matches('s'))));
     let has = |any: &[&str]| words.iter().any(|word| any.contains(word));
     let has_part = |any: &[&str]| any.iter().any(|part| name.contains(part));
     let is_the_end = has(UNTIL) || has(&["ending"]);
-    Some(match Qualifier::named(&name).filter(|&it| it != Qualifier::Bound) {
+    Some(match Qualifier::named(whole).filter(|&it| it != Qualifier::Bound) {
         Some(qualifier) => Topic::Qualifier(qualifier),
-        None if has_part(ASIDE) => return None,
+        None if has_part(REMARKS) => return None,
+        None if has_part(ASIDE) && !has(WITHIN_A_DAY) => Topic::Aside,
         None if has(&["tz", "timezone", "zone", "offset"]) => Topic::Zone,
         None if has(&["duration", "length", "resolution"]) => Topic::Length,
-        None if has(&["weekday", "week", "dow", "daytype", "repeat", "recurrence", "season"])
-            || name.trim() == "days" =>
-        {
+        None if has(&["weekday", "week", "dow", "daytype", "repeat", "recurrence", "season"]) || name == "days" => {
             Topic::Days
         }
         None if is_the_end || has(FROM) || has(WITHIN_A_DAY) || has_part(&["hour", "time"]) => {
@@ -288,4 +313,10 @@ fn is_another_length(cell: &str, seconds: i64) -> bool {
     }
     let length = [cell.to_owned(), format!("{cell}:00")].iter().find_map(|it| it.parse::<Span>().ok());
     length.and_then(|it| SignedDuration::try_from(it).ok()).is_some_and(|it| it.as_secs() != seconds)
+}
+
+/// As `14`, `13-14`, `13h30` and `Q53` have.
+fn has_only_small_numbers(cell: &str) -> bool {
+    let numbers = cell.split(|it: char| !it.is_ascii_digit()).filter(|digits| !digits.is_empty());
+    numbers.map(|digits| digits.parse().unwrap_or(u32::MAX)).max().is_some_and(|most| (1..=2_400).contains(&most))
 }

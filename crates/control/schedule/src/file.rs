@@ -58,8 +58,13 @@ struct Reader<'p> {
 }
 
 impl Upload {
-    /// `name` is the file's, for the errors.
-    pub fn read(name: &str, mut file: impl BufRead, declared: Declared, options: Options) -> Result<Upload, String> {
+    /// `name` is the file's, for the errors. With it comes a warning of the columns that are ignored, which is empty if none is.
+    pub fn read(
+        name: &str,
+        mut file: impl BufRead,
+        declared: Declared,
+        options: Options,
+    ) -> Result<(Upload, String), String> {
         let unreadable =
             |error: &dyn std::error::Error| render([Diagnostic::error(format!("cannot read {name}: {error}"))]);
         let beginning = file.fill_buf().map_err(|error| unreadable(&error))?;
@@ -112,7 +117,10 @@ impl Upload {
         }
         match reader.filter(|reader| !reader.devices.is_empty()) {
             _ if !mistakes.is_empty() => Err(render(mistakes)),
-            Some(reader) => reader.finish().map_err(|(line, mistake)| render([on_line(name, line, *mistake)])),
+            Some(reader) => {
+                let warning = reader.layout.warning(name);
+                Ok((reader.finish().map_err(|(line, mistake)| render([on_line(name, line, *mistake)]))?, warning))
+            }
             None => Err(render([Diagnostic::error(format!("{name} has no rows"))])),
         }
     }

@@ -14,7 +14,7 @@ fn chicago() -> Option<TimeZone> {
 fn read(text: &str, each: Option<&str>) -> Result<Upload, String> {
     let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
     let declared = Declared::find(&programs, "envelope")?;
-    let upload = Upload::read(
+    let (upload, _) = Upload::read(
         "a.csv",
         text.as_bytes(),
         declared,
@@ -113,7 +113,7 @@ fn a_column_that_only_the_shadow_declares_is_saved_if_the_file_has_it() {
     let grid = Grid::parse([("inverter".into(), "id,controller\ni1,c\n".into())]).unwrap();
     for (columns, cells, saved) in [("kw", "1", Some(1)), ("kw,kvar", "1,2", Some(2)), ("kw,kvar", "150,2", None)] {
         let text = format!("inverter,from,until,{columns}\ni1,2030-01-01T00:00Z,2030-01-02T00:00Z,{cells}\n");
-        let upload = Upload::read("a.csv", text.as_bytes(), declared, Options::default()).unwrap();
+        let (upload, _) = Upload::read("a.csv", text.as_bytes(), declared, Options::default()).unwrap();
         let checked = upload.check("a.csv", declared, &grid).ok();
         assert_eq!(checked.map(|()| upload.0[0].timetable.rows().unwrap()[0].columns.len()), saved);
     }
@@ -196,7 +196,7 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
 fn rows(text: &str, zone: Option<TimeZone>, each: Option<&str>) -> Result<Vec<(i64, i64, f64)>, String> {
     let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
     let options = Options { zone, dates: None, each: each.map(|it| it.parse().unwrap()) };
-    let Upload(all) = Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope")?, options)?;
+    let (Upload(all), _) = Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope")?, options)?;
     Ok(all[0]
         .timetable
         .each_row()
@@ -262,6 +262,20 @@ fn no_column_that_changes_the_meaning_of_a_row_is_ignored() {
         ("2027-01-19 14:00", "unit", "MW"),
         ("2027-01-19 14:00", "direction", "Import"),
         ("2027-01-19 14:00", "status", "cancelled"),
+        ("2027-01-19", "Generation Hour", "14"),
+        ("2027-01-19", "hour", "13-14"),
+        ("2027-01-19", "heure", "13h30"),
+        ("2027-01-19", "slot", "Q53"),
+        ("2027-01-19 14:00", "stop", "2027-01-19 14:15"),
+        ("2027-01-19 14:00", "Finish Time", "2027-01-19 18:00"),
+        ("2027-01-19 14:00", "unit", "Watt"),
+        ("2027-01-19 14:00", "powerUnit", "megawatts"),
+        ("2027-01-19 14:00", "Unit of Measurement", "W"),
+        ("2027-01-19 14:00", "Event Status", "Cancelled"),
+        ("2027-01-19 14:00", "enabled", "f"),
+        ("2027-01-19 14:00", "enabled", "0.0"),
+        ("2027-01-19 14:00", "enabled", "nein"),
+        ("2027-01-19 14:00", "cancelled", "2027-01-18"),
     ] {
         let error =
             rows(&format!("inverter,from,kw,{column}\ni1,{start},1,{cell}"), chicago(), Some("1h")).unwrap_err();
@@ -333,4 +347,21 @@ fn what_a_header_says_of_its_times_is_understood_or_refused() {
     ] {
         assert_eq!(read(header, cells, zone, None), Ok(vec![(0, 3_600, 1.0)]), "{header}");
     }
+}
+
+#[test]
+fn each_column_that_is_ignored_is_named_unless_it_is_a_remark() {
+    let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
+    let warning = |header: &str, cells: &str| {
+        let text = format!("inverter,from,kw,{header}\ni1,2027-01-19 14:00,1,{cells}");
+        let options = Options { zone: chicago(), dates: None, each: "1h".parse().ok() };
+        Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope").unwrap(), options).unwrap().1
+    };
+    assert_eq!(
+        warning("Einheit,note,issued", "W,roof,2027-01-19 14:30"),
+        "warning: these columns of a.csv are ignored: `Einheit`, `issued`\n"
+    );
+    assert_eq!(warning("Notes,", "roof,"), "");
+    let harmless = "kilowatts,G1,1.0,0.0,2027-01-19 15:00,2027-01-19 20:00,0.95";
+    assert!(warning("unit,Generating Unit,enabled,cancelled,stop,time_utc,Power Factor", harmless).contains("`stop`"));
 }

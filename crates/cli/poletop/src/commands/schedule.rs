@@ -138,7 +138,8 @@ impl Schedule {
         let options = Options { zone: self.zone.clone(), dates, each: self.each };
         let bar = progress(file.metadata()?.len(), "Reading {wide_bar} {bytes}/{total_bytes}");
         let upload = Upload::read(&name, BufReader::with_capacity(1 << 20, bar.wrap_read(file)), declared, options);
-        let upload = upload.map_err(as_error)?;
+        let (upload, ignored) = upload.map_err(as_error)?;
+        bar.suspend(|| ignored.lines().for_each(remark));
         let withdraws = upload.0.iter().any(|it| it.timetable.each_row().any(|row| row.columns.is_empty()));
         let (text, unix_s) = (upload.pack(), Some(jiff::Timestamp::now().as_second()));
         Ok((

@@ -4,8 +4,8 @@ use super::names::{letters, plain};
 use super::{Grid, Sheet, cells};
 use crate::{Diagnostic, Diagnostics, Kind, Number, Program, Relation};
 
-const NO: &[&str] = &["0", "false", "no", "n", "off"];
-const YES: &[&str] = &["1", "true", "yes", "y", "x"];
+const NO: &[&str] = &["0", "false", "f", "no", "n", "off"];
+const YES: &[&str] = &["1", "true", "t", "yes", "y", "x", "on"];
 const VOID: &[&str] = &[
     "cancelled",
     "canceled",
@@ -25,10 +25,26 @@ const VOID: &[&str] = &[
     "void",
     "withdrawn",
 ];
-const UNITS: &[&str] = &[
-    "w", "kw", "mw", "maw", "wh", "kwh", "mwh", "var", "kvar", "mvar", "va", "kva", "mva", "v", "kv", "pu", "a", "ka",
-    "%", "percent", "watts",
+/// The parts of a unit, each as it may be written and as its symbol.
+const PREFIXES: &[(&str, &str)] =
+    &[("", ""), ("k", "k"), ("kilo", "k"), ("m", "m"), ("ma", "m"), ("mega", "m"), ("g", "g"), ("giga", "g")];
+const UNITS: &[(&str, &str)] = &[
+    ("w", "w"),
+    ("watt", "w"),
+    ("var", "var"),
+    ("va", "va"),
+    ("v", "v"),
+    ("volt", "v"),
+    ("a", "a"),
+    ("amp", "a"),
+    ("ampere", "a"),
+    ("pu", "pu"),
+    ("perunit", "pu"),
+    ("%", "percent"),
+    ("pct", "percent"),
+    ("percent", "percent"),
 ];
+const AFTER_A_UNIT: &[(&str, &str)] = &[("", ""), ("s", ""), ("h", "h"), ("hour", "h"), ("hours", "h")];
 const BOUNDS: &[&str] = &["from", "until", "to", "start", "end"];
 const BEFORE_A_BOUND: &[&str] =
     &["", "valid", "effective", "interval", "period", "slot", "delivery", "date", "time", "datetime"];
@@ -53,6 +69,19 @@ pub enum Qualifier {
 
 impl Qualifier {
     pub fn named(column: &str) -> Option<Qualifier> {
+        let words = words(column);
+        // The last word of `Event Status` says what it is, and the first of `Unit of Measurement`.
+        let head = words.split(|word| word == "of").next().and_then(<[String]>::last);
+        let by_its_head = head.and_then(|head| Qualifier::called(head)).filter(|it| it.is_told_by_its_cell());
+        Qualifier::called(column).or(by_its_head)
+    }
+
+    /// Whether only a few cells make it say anything, so that a column which is taken for it by mistake comes to no harm.
+    fn is_told_by_its_cell(self) -> bool {
+        matches!(self, Qualifier::Status | Qualifier::Unit | Qualifier::Direction)
+    }
+
+    fn called(column: &str) -> Option<Qualifier> {
         let name = String::from_iter(letters(column));
         Some(match name.strip_prefix("is").unwrap_or(&name) {
             "enabled" | "active" | "inservice" | "valid" | "approved" => Qualifier::Counts,
@@ -71,16 +100,24 @@ impl Qualifier {
     pub fn verdict(self, cell: &str, relation: &Relation) -> Option<&'static str> {
         let word = String::from_iter(letters(cell));
         let names = || relation.columns.iter().map(|column| &column.name).chain([&relation.name]);
-        let is_named = || names().any(|name| plain(name).split('_').any(|it| it.trim_end_matches('s') == word));
+        let is_named =
+            |word: &str| names().any(|name| plain(name).split('_').any(|it| it.trim_end_matches('s') == word));
+        let number = || cells::number(cell).ok();
+        let is = |any: &[&str], as_a_number| word.is_empty() || any.contains(&&*word) || number() == Some(as_a_number);
         let (applies, verdict) = match self {
-            Qualifier::Counts => (NO.contains(&&*word), "that the row does not count"),
-            Qualifier::DoesNotCount => (YES.contains(&&*word), "that the row does not count"),
+            Qualifier::Counts => {
+                (!is(YES, Number::ONE) && Qualifier::called(cell) != Some(self), "that the row does not count")
+            }
+            Qualifier::DoesNotCount => (!is(NO, Number::ZERO), "that the row does not count"),
             Qualifier::Status => (VOID.contains(&&*word), "that the row does not count"),
-            Qualifier::Unit => (UNITS.contains(&&*word) && !is_named(), "that its value is in another unit"),
-            Qualifier::Factor => (cells::number(cell).is_ok_and(|it| it != Number::ONE), "that its value is scaled"),
+            Qualifier::Unit => {
+                let is_another = |unit: String| !is_named(&unit) && !is_named(word.trim_end_matches('s'));
+                (symbol_of(&word).is_some_and(is_another), "that its value is in another unit")
+            }
+            Qualifier::Factor => (number().is_some_and(|it| it != Number::ONE), "that its value is scaled"),
             Qualifier::Direction => {
                 let is_inwards = ["import", "consumption", "charge", "load"].contains(&&*word);
-                (is_inwards && !is_named(), "that its value is for the other direction")
+                (is_inwards && !is_named(&word), "that its value is for the other direction")
             }
             Qualifier::Bound => {
                 let is_a_time =
@@ -90,6 +127,26 @@ impl Qualifier {
         };
         applies.then_some(verdict)
     }
+}
+
+/// In lower case. `EventStatus`, `event_status` and `Event Status` all have two.
+pub fn words(name: &str) -> Vec<String> {
+    let spaced = name.chars().zip([' '].into_iter().chain(name.chars())).flat_map(|(letter, before)| {
+        (letter.is_uppercase() && before.is_lowercase()).then_some(' ').into_iter().chain([letter])
+    });
+    let name = String::from_iter(spaced).to_lowercase();
+    name.split(|it: char| !it.is_alphabetic()).filter(|word| !word.is_empty()).map(Into::into).collect()
+}
+
+/// `kw` for `kilowatts`, and so on. `None` if it is no unit.
+fn symbol_of(word: &str) -> Option<String> {
+    let mut rests = PREFIXES.iter().filter_map(|(written, prefix)| Some((prefix, word.strip_prefix(written)?)));
+    rests.find_map(|(prefix, rest)| {
+        UNITS.iter().find_map(|(written, unit)| {
+            let rest = rest.strip_prefix(written)?;
+            AFTER_A_UNIT.iter().find(|(written, _)| *written == rest).map(|(_, after)| format!("{prefix}{unit}{after}"))
+        })
+    })
 }
 
 /// How plainly a column's name, such as `Start Time` or `valid_from`, has one of these words for a bound. The lowest is the plainest.

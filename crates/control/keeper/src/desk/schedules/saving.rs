@@ -140,8 +140,8 @@ fn decide(
         return Ok((ScheduleEdit { name: relation.into(), ..blank }, warnings));
     };
     let declared = Declared::find(&programs, &relation)?;
-    let upload = match packed {
-        true => Upload::unpack(&text, memory).map_err(|why| match why {
+    let (upload, ignored) = match packed {
+        true => Upload::unpack(&text, memory).map(|upload| (upload, String::new())).map_err(|why| match why {
             Unread::Damaged => "the text is not as `poletop schedule` packs it",
             Unread::NoRoom => "the leader has no memory for the rows of so many devices. Save fewer at a time",
         })?,
@@ -159,7 +159,8 @@ fn decide(
         // If the whole file is in the past by the leader's calendar, that may be the one at fault.
         None => last_end.unwrap_or(0).min(now_s) - KEPT_UNWITNESSED_S,
     };
-    let warnings = if has_ended { format!("warning: every row of {file} has already ended\n") } else { String::new() };
+    let warnings =
+        if has_ended { format!("{ignored}warning: every row of {file} has already ended\n") } else { ignored };
     let rows = Some((declared.table().into(), upload));
     // Rows that go beneath are a backup's, and must not overtake a later save that only the gateways still have.
     let unix_ms = if beneath && saved.were_ever_saved() { 0 } else { blank.unix_ms };
