@@ -83,3 +83,15 @@ neither been set nor restarted, and it is trusted for 14 days, which is a minute
 | `a_model_704_that_is_always_busy_gives_way_to_model_123` | It is busy for reads that end in the model, where it was for those that begin there. | The same. |
 | Maps with inputs, in the drivers' tests, the stories, the outside check and the fuzz corpus | They have `signs_of_life = []`. | That keeps their meaning. |
 | `one_wild_power_reading_confirms_every_later_stop`, `report_counts_a_power_that_is_out_of_range` | The wild value ends in 0xfff0, not 0xffff. | The driver now drops 0xffff, so it would not have reached what they test. |
+
+## What a second tester found
+
+Another tester (a model) who wrote none of the code tried other cases of the same kinds. Each fix has a test that was seen to fail without it.
+
+- **Loggers with a common model of their own.** The first model 1 was read, so inverters that swapped behind two loggers went unseen. To take the last would name the meter that SolarEdge lists after its inverter. It is now the last
+  before the first model of an inverter, or else of a meter. To join all the serial numbers was rejected: a new logger or meter would then put a sound inverter out of service.
+- **SunSpec's signs.** A `WMax` of 0x7fff or 0xfffe was believed, and 2 kW was written as 6% or 3%. Ratings, available power and volts now share one function, which has the signs of both of a map's 16-bit types.
+  To disbelieve any setting far above the nameplate would be more general, but a nameplate with a wrong scale factor would then raise every limit.
+- **A battery that goes on discharging confirmed a stop,** since only `limit` was held against the power. So are `discharge` and `allow` now. To hold every output against it would blame `reactive` for a sunny day.
+  Only power above the output counts, since a battery's standby draw would contradict every stop while its size is unknown. **So one that goes on charging, with a register of 0, still confirms.**
+- A bridge that stays one answer behind after a repeat showed no bug.

@@ -29,3 +29,20 @@ A start could be a span if its offset, read as a time of day, is later than it. 
 spans are, with no `T` and no space before the dash, must also have the offset of `--zone`. `known_issue_spans_of_hours_are_refused_whatever_the_length_of_a_row` became `spans_of_hours_are_refused_whatever_the_length_of_a_row`, with more cases.
 
 Ten digits such as 2027011914 are a time in 2034 and also a date with its hour, so they are refused.
+
+## What a second tester found
+
+**Brackets.** To read `Start (UTC)`, we had dropped whatever a header had in brackets. `Timestamp (Hour Ending)` and `Start (EST)`, which used to be refused, were then saved an hour out. That was our own regression.
+The brackets of a column that is read must now hold a zone or `local`. The cost is that `Start (YYYY-MM-DD)` is refused again. A local column no longer takes its zone from the other column's header.
+
+**Other names.** Nine more columns passed the lists, such as `Generation Hour`, `stop`, `unit` with `Watt` and `enabled` with `f`. More words would only have moved the gap, so the rules changed:
+
+| was | is |
+| --- | --- |
+| A flag is refused if its cell is on a list of words for no. | It is refused unless its cell is understood to say that the row counts. |
+| A status, a unit or a direction has one of a few whole names. | Its name's chief word decides. Not so for a factor, or `Power Factor` would be refused. |
+| A unit is one of 21 words. | It is a prefix, a unit and an ending, and is compared as a symbol, so `kilowatts` agrees with `kw`. |
+| Beside a bare date, a time of day is a number or a clock's time. | It is any cell of small numbers that is no date. |
+| An end is known by its name. | With `--each`, any later time that is not the row's end is refused, unless its name shows another zone or a time such as `issued`. |
+
+These are still guesses, and `Einheit` with `W` passes them. So each save of a schedule names every column that it ignores, but for remarks. A `put` has the first three rules, and does not name its ignored columns.

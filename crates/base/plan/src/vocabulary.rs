@@ -10,6 +10,10 @@ pub const VOLTAGE: &str = "voltage";
 pub const POWER: &str = "power";
 pub const LIMIT: &str = "limit";
 pub const REACTIVE: &str = "reactive";
+pub const DISCHARGE: &str = "discharge";
+pub const ALLOW: &str = "allow";
+/// The outputs that their device's `power(kw)` stays at or below, if it obeys them.
+pub const BOUNDS_OF_POWER: [&str; 3] = [LIMIT, DISCHARGE, ALLOW];
 
 /// Of several phases, the highest.
 pub const PU: &str = "pu";
@@ -39,13 +43,13 @@ pub const KINDS: [DeviceKind; 8] = [
     DeviceKind {
         name: "battery",
         inputs: &[ITS_VOLTAGE, (POWER, &[KW, "soc"]), ("charge", &["soc"])],
-        outputs: &["discharge"],
+        outputs: &[DISCHARGE],
     },
     DeviceKind { name: "capacitor", inputs: &[ITS_VOLTAGE, ("closed", &["on"])], outputs: &["switch"] },
     DeviceKind { name: "regulator", inputs: &[ITS_VOLTAGE, ("position", &["tap"])], outputs: &["tap"] },
     DeviceKind { name: "switch", inputs: &[ITS_VOLTAGE, ("position", &["closed"])], outputs: &["close"] },
     DeviceKind { name: "meter", inputs: &[ITS_VOLTAGE, (POWER, &[KW])], outputs: &[] },
-    DeviceKind { name: "charger", inputs: &[ITS_VOLTAGE, (POWER, &[KW])], outputs: &["allow"] },
+    DeviceKind { name: "charger", inputs: &[ITS_VOLTAGE, (POWER, &[KW])], outputs: &[ALLOW] },
 ];
 
 impl DeviceKind {

@@ -41,7 +41,7 @@ pub struct Witness {
     pub sight: (Sight, Duration),
     /// When its device last showed a sign of life, if it gives any. A logger that has lost its inverter keeps what it is written.
     pub alive: Option<Duration>,
-    /// For a limit: the device's power, and when that was noted.
+    /// For an output that bounds it: the device's power, and when that was noted.
     power: Option<(Number, Duration)>,
     /// Its rating in kW, or else what it last produced with leave to. No maximum will do, since one wild reading would stay in that.
     size: Number,
@@ -57,6 +57,10 @@ impl Witness {
         self.power = Some((kw, now));
         let spell = limit.map(|limit| self.excess.map_or((now, limit), |(since, highest)| (since, highest.max(limit))));
         self.excess = spell.filter(|&(_, highest)| self.power_above(highest, now).is_some());
+    }
+
+    pub fn forget_power(&mut self) {
+        (self.power, self.excess) = (None, None);
     }
 
     pub fn note_idle(&mut self, now: Duration) {

@@ -5,7 +5,8 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::evidence::{Evidence, Standing};
-use poletop_plan::overrides::{Allowed, LIMIT};
+use poletop_plan::overrides::Allowed;
+use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT};
 
 use super::{Entry, Ledger};
 use crate::interface::OutputName;
@@ -89,18 +90,27 @@ impl Ledger {
         self.learn(name, |entry| entry.findings.witness.sight = (sight, at));
     }
 
-    /// This power may show that its device does not obey its limit. Nothing is told yet, since the new
+    /// This power may show that its device does not obey an output that bounds it. Nothing is told yet, since the new
     /// power must not be judged with an old sight.
     pub fn note_power(&self, device: &DeviceName, kw: Number, rated_kw: Option<Number>) {
         let (mut outputs, mut unwritten) = (self.outputs.borrow_mut(), self.unwritten.borrow_mut());
-        let name = (device.clone(), LIMIT.into());
-        let (findings, limit) = match outputs.get_mut(&name) {
-            Some(Entry { findings, write, is_resting, .. }) => {
-                (findings, (write.lease.is_some() && !*is_resting).then(|| write.value_at(now())))
+        let has_a_limit = outputs.contains_key(&(device.clone(), LIMIT.into()));
+        for output in BOUNDS_OF_POWER {
+            let name = (device.clone(), output.into());
+            let (findings, value) = match outputs.get_mut(&name) {
+                Some(Entry { findings, write, is_resting, .. }) => {
+                    (findings, (write.lease.is_some() && !*is_resting).then(|| write.value_at(now())))
+                }
+                None => (unwritten.entry(name).or_default(), None),
+            };
+            match output {
+                LIMIT => findings.witness.note_power(kw, rated_kw, value, now()),
+                // A hybrid's power is its panels' too, so only its limit bounds that.
+                _ if has_a_limit => findings.witness.forget_power(),
+                // A battery that is full cannot charge, and is not to blame.
+                _ => findings.witness.note_power(kw, rated_kw, value.map(|it| it.max(Number::ZERO)), now()),
             }
-            None => (unwritten.entry(name).or_default(), None),
-        };
-        findings.witness.note_power(kw, rated_kw, limit, now());
+        }
     }
 
     /// See [`Witness::alive`]. Nothing is told yet, as with a power.
@@ -112,7 +122,9 @@ impl Ledger {
 
     /// The device answers, and has nothing to measure.
     pub fn note_idle(&self, device: &DeviceName) {
-        self.learn(&(device.clone(), LIMIT.into()), |entry| entry.findings.witness.note_idle(now()));
+        for output in BOUNDS_OF_POWER {
+            self.learn(&(device.clone(), output.into()), |entry| entry.findings.witness.note_idle(now()));
+        }
     }
 
     pub fn tell(&self, name: &OutputName) {

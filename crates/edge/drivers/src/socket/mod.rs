@@ -17,7 +17,7 @@ use anyhow::{Result, ensure};
 use client::Client;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
-use poletop_plan::overrides::LIMIT;
+use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT};
 use protocol::{FromClient, ToClient};
 use socket2::Socket;
 use tokio::io::Interest;
@@ -209,6 +209,9 @@ impl Server {
                     match sample.power("limit_kw") {
                         Some(kw) => client.note_sight(limit, Sight::Holds(kw), taken, false),
                         None => self.ledger.tell(&limit),
+                    }
+                    for output in BOUNDS_OF_POWER.into_iter().filter(|&output| output != LIMIT) {
+                        self.ledger.tell(&(sample.device.clone(), output.into()));
                     }
                 }
                 self.ledger.deliver(samples);

@@ -99,3 +99,8 @@ pub fn scaled(value: Option<impl Into<i128>>, scale: Option<i16>, unit: i16) -> 
     let millionths = if exponent < 0 { value.into() / power } else { value.into() * power };
     Number::from_millionths(millionths).ok().context("a value is out of range").map(Some)
 }
+
+/// Whether a register that is read as unsigned has any type's sign for "no value". Devices mix those up.
+pub fn is_a_sign(word: u16) -> bool {
+    matches!(word, 0x7fff..=0x8001 | 0xfffe..=NOT_IMPLEMENTED)
+}

@@ -9,8 +9,16 @@ use super::reader::Reader;
 use crate::identity::text_of;
 use crate::modbus::Turn;
 
-const MODEL: u16 = 1;
+pub const MODEL: u16 = 1;
 const SERIAL_NUMBER: Range<u16> = Model1::SN.offset..Model1::SN.offset + Model1::SN.length;
+
+/// Which of a list of models is the common one of the equipment that is read. A logger may give its own first, and each device's
+/// before that device's other models. `None` if the list has no such equipment.
+pub fn position_among(models: &[u16]) -> Option<usize> {
+    let of_an_inverter = models.iter().position(|model| matches!(model, 100..200 | 700..800));
+    let first = of_an_inverter.or_else(|| models.iter().position(|model| matches!(model, 200..300)))?;
+    models[..first].iter().rposition(|&model| model == MODEL)
+}
 
 #[derive(Default)]
 pub struct Common {

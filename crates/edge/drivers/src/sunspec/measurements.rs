@@ -6,7 +6,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use poletop_number::Number;
 
-use super::block::{Block, kilo, scaled};
+use super::block::{Block, is_a_sign, kilo, scaled};
 use super::forms::{Form, Phases, Voltages};
 use crate::grid::{POSSIBLE_PU, is_blank};
 use crate::modbus::Signs;
@@ -76,10 +76,9 @@ impl Frame {
     }
 
     /// A meter's voltage is signed by the standard, but some meters let it run over, so it is read as an inverter's is.
-    /// Devices mix up the two signs for "not implemented", too.
     fn volts(&self, point: u16) -> Option<f64> {
         let Some(factors) = self.form.factors else { return self.float(point) };
-        let word = Some(self.word(point)).filter(|word| !matches!(word, 0x7fff | 0x8000 | 0xffff));
+        let word = Some(self.word(point)).filter(|&word| !is_a_sign(word));
         scaled(word, self.signed(factors.volts), 0).ok().flatten().map(Number::to_f64)
     }
 

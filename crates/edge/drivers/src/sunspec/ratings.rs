@@ -9,7 +9,7 @@ use sunspec::models::model121::Model121;
 use sunspec::models::model122::Model122;
 use sunspec::models::model702::Model702;
 
-use super::block::{Block, Wanted, kilo, spans};
+use super::block::{Block, Wanted, is_a_sign, kilo, spans};
 use super::reader::{Reader, is_busy};
 use crate::modbus::{Turn, if_given};
 
@@ -59,7 +59,8 @@ impl Ratings {
             kw.extend(watts.map(|watts| kilo(unsigned(watts), block.optional(Model702::W_SF))));
             let rated = [Model702::W_MAX_RTG, Model702::W_CHA_RTE_MAX_RTG].map(|point| block.optional(point));
             nameplate_kw.extend(rated.map(|watts| kilo(unsigned(watts), block.optional(Model702::W_SF))));
-            let vars = [Model702::VAR_MAX_INJ_RTG, Model702::VAR_MAX_ABS_RTG].map(|point| block.optional(point));
+            let vars =
+                [Model702::VAR_MAX_INJ_RTG, Model702::VAR_MAX_ABS_RTG].map(|point| unsigned(block.optional(point)));
             rated_kvar = kilo(vars[0].max(vars[1]), block.optional(Model702::VAR_SF)).ok().flatten();
         }
         if let Some(block) = self.blocks.get(&121) {
@@ -96,14 +97,13 @@ impl Ratings {
     }
 }
 
-/// Devices mix up the signs for "not implemented" of signed and unsigned points.
 fn unsigned(value: Option<u16>) -> Option<u16> {
-    value.filter(|&value| value != 0x8000)
+    value.filter(|&value| !is_a_sign(value))
 }
 
-/// The same for a rating, which makers give either sign.
+/// A rating, which makers give either sign. -2 may be one, with a scale factor.
 fn size(value: Option<i16>) -> Option<u16> {
-    value.filter(|value| !matches!(*value, -1 | i16::MAX)).map(i16::unsigned_abs)
+    unsigned(value.filter(|&value| value != -1).map(i16::unsigned_abs))
 }
 
 pub async fn read_available_kw(reader: &mut Reader, turn: &mut Turn<'_>) -> Result<Option<Number>> {

@@ -12,6 +12,7 @@ use sunspec::SUNS_IDENTIFIER;
 use tokio_modbus::ExceptionCode;
 
 use super::block::{Block, NOT_IMPLEMENTED, Wanted, span_of};
+use super::common;
 use super::quirks::{Quirk, Quirks};
 use crate::grid::is_blank;
 use crate::modbus::{Table, Turn, changed, doubted_until, if_given, is_ignored, is_unanswered, refusal};
@@ -58,17 +59,26 @@ impl Reader {
     /// Returns true if the device is laid out otherwise than it was. All that was learned of the last one is then forgotten.
     pub async fn discover(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
         self.find_marker(turn).await?;
-        let (mut places, mut address, mut has_end) = (BTreeMap::new(), BASES[self.base] + 2, false);
+        let (mut found, mut address, mut has_end) = (Vec::new(), BASES[self.base] + 2, false);
         for _ in 0..MOST_MODELS {
             let Ok(header) = self.try_read(turn, address, 2).await? else { break };
             let (model, length) = (header[0], header[1]);
             has_end = model == END_OF_MODELS;
             let next = address.checked_add(2).and_then(|body| body.checked_add(length));
             let Some(next) = next.filter(|_| !has_end && model != 0) else { break };
-            places.entry(model).or_insert((address + 2, length));
+            found.push((model, (address + 2, length)));
             address = next;
         }
-        let is_broken_off = !has_end && places.iter().all(|(model, place)| self.places.get(model) == Some(place));
+        // Of each other model, the first counts.
+        let mut places = BTreeMap::from_iter(found.iter().rev().copied());
+        let own_common = common::position_among(&Vec::from_iter(found.iter().map(|&(model, _)| model)));
+        places.extend(own_common.map(|at| found[at]));
+        // A list that is broken off may have only a logger's common model.
+        let is_known = |(model, place): (&u16, _)| match self.places.get(model) {
+            Some(_) if *model == common::MODEL && own_common.is_none() => true,
+            known => known == Some(place),
+        };
+        let is_broken_off = !has_end && places.iter().all(is_known);
         let is_new = std::mem::take(&mut self.has_changed) || places != self.places && !is_broken_off;
         if is_new {
             (self.places, self.plans) = (places, BTreeMap::new());

@@ -171,3 +171,16 @@ fn a_hybrid_may_charge_at_its_rating_whatever_it_may_export() {
     device.set(WATTS, -11_000i16 as u16);
     gateway.await_trouble("a", "over twice its maximum of 5 kW");
 }
+
+#[test]
+fn no_sign_for_no_value_is_taken_for_an_inverters_maximum() {
+    for sign in [0x7fff, 0x8000, 0xfffe, 0xffff] {
+        let device = Device::over_tcp();
+        let nameplate = device.add_model(120, 26);
+        device.state().registers.extend([(nameplate + 1, 5_000), (MOST_WATTS, sign)]);
+        let gateway = Gateway::start(&device.sunspec("a", PATIENT));
+        gateway.drivers.write(rule("a", "limit", 2.0, LONG));
+        until(|| !device.written(PERCENT).is_empty());
+        assert_eq!(device.written(PERCENT)[0], 40, "{sign:#x}");
+    }
+}

@@ -155,3 +155,16 @@ fn a_stored_map_with_no_signs_of_life_still_gives_removed_equipment_its_failsafe
     gateway.drivers.write(crate::rig::lapse("a"));
     device.await_value(LIMIT, 15);
 }
+
+#[test]
+fn an_inverter_behind_a_logger_is_known_by_its_own_serial_number() {
+    let device = Device::over_tcp();
+    // The logger's common model, the inverter's, its other models, and then a meter's.
+    let common = |serial: &[u8; 2]| [vec![1, 66], vec![0; 48], vec![u16::from_be_bytes(*serial)], vec![0; 17]].concat();
+    let own = Vec::from_iter((MEASUREMENTS - 2..COMMON - 2).map(|at| device.get(at)));
+    let all = [common(b"L1"), common(b"A1"), own, common(b"M1"), vec![0xffff, 0]].concat();
+    device.state().is_frozen = true;
+    device.state().registers.extend((MEASUREMENTS - 2..).zip(all));
+    let mut gateway = Gateway::start(&(device.sunspec("a", PATIENT) + ACCEPTED));
+    gateway.await_trouble("a", r#"its identity is "A1""#);
+}
