@@ -45,7 +45,7 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 
 ## What is left
 
-- A gateway that restarts while its plan is early, or has only just been given the device, has no last write to go by. It writes that plan's fail-safe.
+- A gateway that restarts while its plan is early, or has only just been given the device, has no last write to go by. It writes that plan's fail-safe. The story `a_restart_writes_an_early_plans_failsafe` shows it. The disk would have to keep the last whole plan's.
 - A `hold` command or a state of an early plan waits only if it is higher than the last.
 - Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
 - In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own.
@@ -57,6 +57,7 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   An old test that damages each byte of an assignment led to it. The model now has both sites at one revision.
 - **An early plan's fail-safe was written,** though its values were held back. So a deleted tag still overtook a lower schedule, at 1.5 kW for 10 s. The model gives an output no fail-safe.
   An output now keeps the fail-safe of its last write until the plan's manifest is whole. Under `take max` an early plan changes nothing.
+- **An early plan's answers were taken the moment that its rows came,** though they rested on the rows before. They now need readings from after that. The model gives a value no age.
 - **A lifted override never ended** at a gateway that had been off, if the newest manifest no longer covered its save. Its host had an older one that did, and so dropped the piece without telling the keepers.
   The gateway refused that one for its age. It now keeps it, as its host does.
 - **A keeper looped until memory ran out.** It could not yet be sure of its log, fell back on the saves that it had noted for a plan, found those out of date, and issued them again. Seed 117900021 showed it.

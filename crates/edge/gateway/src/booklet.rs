@@ -231,7 +231,11 @@ impl Gateway {
     fn take_booklet(&mut self, Opened { from, bundle, booklet, sealer, .. }: Opened) {
         let (digest, edition) = (booklet.digest(NodeId::of(&self.out.name)), bundle.edition);
         if digest != self.booklet.held.digest {
-            self.devices.outputs.saves.rows_follow = self.overrides.holdings.whole_up_to();
+            let saves = &mut self.devices.outputs.saves;
+            saves.rows_follow = self.overrides.holdings.whole_up_to();
+            if saves.is_early(saves.rows_follow) {
+                saves.replaced_rows = Some((saves.whole_up_to, self.out.now));
+            }
         }
         let mut rows = Rows::as_sealed(edition, booklet, Some(sealer), digest);
         if let Some(own) = self.saved_rows() {

@@ -26,6 +26,9 @@ pub struct Saves {
     pub doubts_its_permit: bool,
     /// The schedules' rows were saved after this revision, so a plan that it has replaced raises nothing.
     pub rows_follow: Revision,
+    /// The last revision that went with the rows before those, and when they were replaced. A later plan may have come first, and
+    /// have been given answers that rest on them.
+    pub replaced_rows: Option<(Revision, Instant)>,
 }
 
 impl Saves {
@@ -45,6 +48,11 @@ impl Saves {
         } else {
             self.doubts_its_permit.then_some(Reason::PermitInDoubt)
         }
+    }
+
+    /// From when its readings must be, if such an answer may rest on rows that never went with its plan.
+    pub fn rows_missed_by(&self, revision: Revision, oldest: Instant) -> Option<Instant> {
+        self.replaced_rows.filter(|&(last, at)| revision > last && oldest < at).map(|(_, at)| at)
     }
 
     pub fn is_early(&self, revision: Revision) -> bool {

@@ -87,6 +87,7 @@ impl Outputs {
             .or_else(|| port.lets_plans_take_turns(offer, now))
             .or_else(|| port.unusable(grant, now).map(Wait::because))
             .or_else(|| port.lacks_a_save(offer, standing, &self.saves, now).map(Wait::because))
+            .or_else(|| self.rests_on_replaced_rows(port, offer, now))
             .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because));
         wait.map_or_else(|| port.acceptance(offer, now), Decision::Wait)
     }
@@ -99,6 +100,13 @@ impl Outputs {
             _ if self.saves.lacks_an_override => Some(Reason::LacksAnOverride),
             _ => Some(Reason::NoPermit),
         }
+    }
+
+    fn rests_on_replaced_rows(&self, port: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
+        let replaced = self.saves.rows_missed_by(offer.grant.revision, offer.grant.oldest)?;
+        let wait = Wait { needs_readings_after: Some(replaced), ..Wait::because(Reason::LacksRows) };
+        (port.would_be_raised_by(&offer.command, now) || port.would_have_a_looser_value(&offer.command, now))
+            .then_some(wait)
     }
 
     /// Such an answer could lack the states that came with the device, or have older readings than another gateway's last write.

@@ -172,7 +172,10 @@ fn a_plan_that_comes_ahead_of_earlier_rows_lowers_at_once_and_raises_only_when_t
     rig.save(|manifest| manifest.bundle = Some(lower.mark()));
     rig.deploy(scheduled(2));
     assert_eq!([3.0, 9.0].map(|kw| compute(&mut rig, kw)), [3.0, 3.0]);
+    rig.wait(TICK);
     rig.send_rows(&lower);
+    rig.answer(0, Answer { age: TICK / 2, ..[set(9.0)].into() });
+    assert!(rig.written().iter().all(|&(kw, _)| kw < 9.0), "those answers rest on the old rows");
     assert_eq!(compute(&mut rig, 5.0), 5.0);
 }
 
