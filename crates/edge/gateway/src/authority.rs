@@ -33,4 +33,6 @@ pub struct Authority {
     pub is_held: bool,
     /// Whether it is held, and nobody is kept waiting until it has its fail-safe.
     pub may_be_awaited: bool,
+    /// Whether a host remembers the gateway on a later plan than this start's disk had.
+    pub has_an_old_disk: bool,
 }

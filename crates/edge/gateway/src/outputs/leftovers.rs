@@ -1,8 +1,8 @@
 //! Outputs that no plan serves any more, and the fail-safes that they are still due.
 //!
 //! A deploy that drops an output leaves it in the assignment as its last fail-safe. It is written that once, and is then left alone
-//! unless an override bounds it. An output leaves the assignment only with its device. It is then *owed* the end of any lease that an
-//! earlier start may have left, which only the disk can tell.
+//! unless an override bounds it. An output that leaves the assignment with its device, or is declared `hold`, is *owed* the end of any
+//! lease that an earlier start may have left, which only the disk can tell.
 
 use poletop_number::Number;
 use poletop_plan::{Output, OutputKind, Revision};
@@ -61,8 +61,7 @@ impl Port {
         match (&self.assigned, self.dropping) {
             (_, Some(_)) => self.failsafe_due(),
             (None, None) => self.writer.owed.or(self.undelivered).or_else(running),
-            // Only the disk of an earlier release lists one for an output that is now declared `hold`.
-            (Some(_), None) => self.writer.owed.filter(|_| !self.is_leased()),
+            (Some(_), None) => self.writer.owed.or_else(running).filter(|_| !self.is_leased()),
         }
     }
 
@@ -72,8 +71,19 @@ impl Port {
         match self.right {
             Right::None if !holds_the_device => self.writer.owed = None,
             Right::None => self.fail_safe_unnumbered(revision, failsafe, out),
-            Right::Failsafe | Right::Write if !self.is_leased() => self.fail_safe_unnumbered(revision, failsafe, out),
+            Right::Failsafe | Right::Write if self.assigned.is_none() => {
+                self.fail_safe_unnumbered(revision, failsafe, out)
+            }
             _ => {}
+        }
+    }
+
+    /// The same for one that is now declared `hold`, once answers have had their turn. A command takes the place of that fail-safe.
+    pub(super) fn pay_if_held(&mut self, out: &mut Outside) {
+        if let (Some((revision, failsafe)), Right::Failsafe | Right::Write) = (self.writer.owed, self.right)
+            && self.is_hold()
+        {
+            self.fail_safe_unnumbered(revision, failsafe, out);
         }
     }
 

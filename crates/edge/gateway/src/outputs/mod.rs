@@ -251,6 +251,7 @@ impl Outputs {
             if let (Right::Failsafe | Right::Write, Some((revision, failsafe))) = (port.right, port.failsafe_due()) {
                 port.fail_safe_unnumbered(revision, failsafe, out);
             }
+            port.pay_if_held(out);
         }
         self.save_owed_failsafes(out);
     }
@@ -260,6 +261,7 @@ impl Outputs {
         for port in &mut self.ports {
             port.follow_schedules(out);
             port.writer.lapse_if_due(out);
+            port.pay_if_held(out);
             // It has been dropped, or the host that gave its command has been revoked.
             if !port.is_served() || port.writer.backers.iter().all(|&(_, until)| until <= out.now) {
                 held::withdraw(&mut port.writer, out);
@@ -303,10 +305,8 @@ impl Port {
             self.floor = self.floor.max(revision);
         }
         self.assigned = Some((revision, kind.clone()));
-        // The disk may be old. So the last start may have got as far as this plan, and have given a `hold` output a command.
-        if self.is_leased() || !matches!(before, Some((_, OutputKind::Hold(_)))) {
-            self.writer.owed = self.writer.owed.and(self.assigned_failsafe());
-        }
+        // The disk may be old, and the last start may have got as far as this plan.
+        self.writer.owed = self.writer.owed.map(|owed| self.assigned_failsafe().unwrap_or(owed));
     }
 
     fn move_on(&mut self, revision: Revision, failsafe: Option<Number>, now: Instant) {

@@ -23,7 +23,7 @@ impl Outputs {
         let served = self.ports.iter().filter(|port| port.assigned.is_some());
         let served = BTreeSet::from_iter(served.map(|port| port.device.clone()));
         for port in &mut self.ports {
-            let Authority { right, is_held, may_be_awaited } = authority(&port.device, out);
+            let Authority { right, is_held, may_be_awaited, has_an_old_disk } = authority(&port.device, out);
             port.writer.number = number;
             if matches!(port.right, Right::None | Right::IfVacant) {
                 // Another gateway may have commanded the device meanwhile.
@@ -37,6 +37,10 @@ impl Outputs {
                 Right::Failsafe | Right::Write if must_wait => Right::IfVacant,
                 right => right,
             };
+            // The last start may have given a `hold` output a command, which no fail-safe of that disk's may replace.
+            if has_an_old_disk && port.is_hold() {
+                port.writer.owed = None;
+            }
             // Only a permit of this start tells a device that has left the grid model from one that has moved.
             if has_a_permit || served.contains(&port.device) {
                 port.pay(is_held, out);

@@ -88,6 +88,7 @@ impl Gateway {
         let Gateway { permits, assignment, devices, leaves, hosts, out, .. } = self;
         let lacked = std::mem::replace(&mut devices.outputs.saves.lacks_an_override, lacks);
         permits.rights.note_remembered(hosts.remembered_remit());
+        permits.rights.note_newest_remembered(hosts.newest_remembered);
         let has_news = permits.review(assignment.as_ref(), out) || lacked != lacks;
         if has_news {
             hosts.remit = permits.rights.remit(assignment.as_ref());

@@ -198,6 +198,7 @@ impl Permits {
             right: self.rights.to(device, assigned, out),
             is_held: self.letting_go.holds(device),
             may_be_awaited: self.letting_go.may_wait_for(device),
+            has_an_old_disk: self.rights.has_an_old_disk,
         };
         for device in outputs.follow_rights((self.number, self.has_one()), authority, out) {
             out.notice(format!("lets go of {device}"));

@@ -37,6 +37,8 @@ pub struct Rights {
     remembered: Option<Remit>,
     is_vouched_for: bool,
     /// Whether rights may have changed since the outputs were last told theirs.
+    /// Whether any host has remembered a later plan than the disk's.
+    pub has_an_old_disk: bool,
     pub has_news: bool,
 }
 
@@ -65,6 +67,7 @@ impl Rights {
             lacks_a_device: false,
             remembered: None,
             is_vouched_for: false,
+            has_an_old_disk: false,
             has_news: false,
         }
     }
@@ -91,6 +94,13 @@ impl Rights {
     pub fn note_remembered(&mut self, remit: Option<Remit>) {
         let remit = remit.filter(|it| self.stage != Stage::Permitted && it.revision > self.disk_knows_to);
         self.has_news |= std::mem::replace(&mut self.remembered, remit) != remit;
+    }
+
+    /// One host's word is enough, since it can only spare a write.
+    pub fn note_newest_remembered(&mut self, revision: Option<Revision>) {
+        let is_later = revision > Some(self.disk_knows_to);
+        self.has_news |= is_later && !self.has_an_old_disk;
+        self.has_an_old_disk |= is_later;
     }
 
     /// What the hosts are to remember, once there is a permit.

@@ -217,10 +217,11 @@ fn asked_blindly_after_a_lease() -> (Rig, Saved) {
 
 #[test]
 fn a_command_that_a_starts_failsafe_has_overwritten_is_given_again() {
-    for restarts_again in [false, true] {
+    for (is_reached, restarts_again) in [(true, false), (false, false), (true, true), (false, true)] {
         let (mut rig, old_disk) = asked_blindly_after_a_lease();
-        // Any host would give it the plan that declares the output `hold`.
-        rig.reach_only(&[]);
+        rig.reach_only(if is_reached { &[0] } else { &[] });
+        // Hosts that have not restarted would tell it that no fail-safe is owed.
+        rig.hosts[0].remit = None;
         rig.restart(old_disk);
         rig.wait(START + LEASE);
         assert_eq!(rig.written(), [(0.0, Lapse)]);
@@ -230,7 +231,7 @@ fn a_command_that_a_starts_failsafe_has_overwritten_is_given_again() {
         rig.reach_only(&[0]);
         rig.wait(START);
         answer(&mut rig, [set(3.0)]);
-        assert_eq!(rig.written().last(), Some(&(3.0, Rule)), "{restarts_again}");
+        assert_eq!(rig.written().last(), Some(&(3.0, Rule)), "{is_reached}, {restarts_again}");
     }
 }
 
