@@ -93,5 +93,6 @@ Another tester (a model) who wrote none of the code tried other cases of the sam
 - **SunSpec's signs.** A `WMax` of 0x7fff or 0xfffe was believed, and 2 kW was written as 6% or 3%. Ratings, available power and volts now share one function, which has the signs of both of a map's 16-bit types.
   To disbelieve any setting far above the nameplate would be more general, but a nameplate with a wrong scale factor would then raise every limit.
 - **A battery that goes on discharging confirmed a stop,** since only `limit` was held against the power. So are `discharge` and `allow` now. To hold every output against it would blame `reactive` for a sunny day.
-  Only power above the output counts, since a battery's standby draw would contradict every stop while its size is unknown. **So one that goes on charging, with a register of 0, still confirms.**
+  At first only power above the output counted, and a battery that went on charging still confirmed. Power below `discharge` now counts too, beyond 0.25 kW and 2%, which is our guess at a home battery's standby draw.
+  A large battery that draws more for itself is shown as contradicted. **A hybrid with a `limit` has its `discharge` held against no power,** since its panels are in that too.
 - A bridge that stays one answer behind after a repeat showed no bug.

@@ -17,6 +17,8 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 /// Power may be over a limit by this share of the device's size, or by so many kW, for the error of its meter.
 const POWER_ERROR: f64 = 0.02;
 pub const LEAST_POWER_ERROR_KW: f64 = 0.02;
+/// A battery may draw this for itself, in kW.
+const STANDBY_KW: f64 = 0.25;
 
 /// What came of looking at an output.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -71,6 +73,13 @@ impl Witness {
         let error = (POWER_ERROR * self.size.max(limit).to_f64()).max(LEAST_POWER_ERROR_KW);
         let (kw, at) = self.power?;
         (now < at + POWER_LIFE && kw.to_f64() > limit.to_f64() + error).then_some(kw)
+    }
+
+    /// For a battery, whose power should be no lower than its setpoint either.
+    pub fn power_below(&self, setpoint: Number, now: Duration) -> Option<Number> {
+        let error = POWER_ERROR * self.size.max(setpoint.abs()).to_f64() + STANDBY_KW;
+        let (kw, at) = self.power?;
+        (now < at + POWER_LIFE && kw.to_f64() < setpoint.to_f64() - error).then_some(kw)
     }
 
     /// Whether no ramp can explain its power.

@@ -6,7 +6,7 @@ use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::overrides::Allowed;
-use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT};
+use poletop_plan::vocabulary::{BOUNDS_OF_POWER, DISCHARGE, LIMIT};
 
 use super::{Entry, Ledger};
 use crate::interface::OutputName;
@@ -46,14 +46,19 @@ impl Entry {
         (is_over && value != self.moved_to.unwrap_or(self.write.value)).then(|| *self.moved_to.insert(value))
     }
 
-    fn take_new_evidence(&mut self) -> Option<Evidence> {
+    fn take_new_evidence(&mut self, output: &str) -> Option<Evidence> {
         let Findings { status, witness, watch, .. } = &mut self.findings;
         let Watch { arrival, told } = watch.as_mut()?;
         if let Some(arrived) = self.arrived {
             *arrival = Some((arrival.map_or(arrived, |(first, _)| first), self.write.value));
         }
         let evidence = match (*arrival, status) {
-            (Some((since, sent)), _) => witness.evidence(sent, since, now()),
+            (Some((since, sent)), _) => {
+                let evidence = witness.evidence(sent, since, now());
+                let is_judged = output == DISCHARGE && evidence.at_best != Standing::Unknown;
+                let shortfall = witness.power_below(evidence.value, now()).filter(|_| is_judged);
+                Evidence { rival: evidence.rival.or(shortfall), ..evidence }
+            }
             (None, Some(Status::Unsupported(_))) => Evidence { at_best: Standing::Contradicted, ..Evidence::default() },
             (None, _) => Evidence::default(),
         };
@@ -142,7 +147,7 @@ impl Ledger {
                 let ((device, output), version) = (name.clone(), entry.write.version);
                 self.report(Event::Moved { device, output, version, value });
             }
-            if let Some(evidence) = entry.take_new_evidence() {
+            if let Some(evidence) = entry.take_new_evidence(&name.1) {
                 self.report(Event::Evidence { device: name.0.clone(), output: name.1.clone(), evidence });
             }
         });

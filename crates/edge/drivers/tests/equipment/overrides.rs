@@ -275,18 +275,26 @@ fn a_logger_whose_registers_stand_still_confirms_no_stop_until_they_move() {
 #[test]
 fn a_battery_or_a_charger_whose_power_goes_on_contradicts_the_stop() {
     let stopped = Allowed { at_least: Some(Number::ZERO), at_most: Some(Number::ZERO) };
-    for (output, follows_its_power) in [("discharge", true), ("allow", true), ("reactive", false)] {
+    let cases = [
+        ("discharge", 5_000, true),
+        ("discharge", -5_000, true),
+        ("discharge", -100, false),
+        ("allow", 5_000, true),
+        ("reactive", 5_000, false),
+    ];
+    for (output, watts, is_contradicted) in cases {
         let device = Device::over_tcp();
-        device.set_map(&format!("input.power.kw = {{ address = {POWER} }}\noutput.{output} = {{ address = {LIMIT} }}"));
-        device.state().registers.extend([(POWER, 5), (LIMIT, 5)]);
+        device.set_map(&format!("input.power.kw = {{ address = {POWER}, type = 'i16', scale = 0.001 }}\noutput.{output} = {{ address = {LIMIT} }}"));
+        device.state().registers.extend([(POWER, i16::cast_unsigned(watts)), (LIMIT, 5)]);
         let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
         gateway.await_more("a", 2);
         gateway.drivers.bound(name("a"), output.into(), stopped);
         gateway.drivers.write(with_failsafe_of_zero(rule("a", output, 0.0, LONG)));
         gateway.drivers.watch(name("a"), output.into());
-        until(|| gateway.has_been(Contradicted) || gateway.has_been(Seen));
-        assert_eq!(gateway.has_been(Seen), !follows_its_power, "{output}");
+        let mut has_been = |standing| gateway.drain().evidence.iter().any(|it| it.standing(stopped) == standing);
+        until(|| has_been(Contradicted) || has_been(Seen));
+        assert_eq!(has_been(Seen), !is_contradicted, "{output} {watts}");
         device.set(POWER, 0);
-        until(|| gateway.has_been(Seen));
+        until(|| has_been(Seen));
     }
 }
