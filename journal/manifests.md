@@ -48,7 +48,9 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 - A gateway that restarts while its plan is early, or has only just been given the device, has no last write to go by. It writes that plan's fail-safe. The story `a_restart_writes_an_early_plans_failsafe` shows it. The disk would have to keep the last whole plan's.
 - A `hold` command or a state of an early plan waits only if it is higher than the last.
 - Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
-- In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own.
+- In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own. It has about 39,000 states, for every history of two events.
+- Of 320 new seeds from 79.9, 117.9, 118.9 and 137.9 million, nine were late or left a bystander in fail-safe, and one ran out of time. Four more are not traced, or not to manifests:
+  79900022 (`order`, an old disk), 79900010 and 79900046 (a stop at an output other than `limit`), and 118900059 (`stale`: an older plan's lower fail-safe amid deploys).
 
 ## What went wrong
 
@@ -62,6 +64,7 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   The gateway refused that one for its age. It now keeps it, as its host does.
 - **A keeper looped until memory ran out.** It could not yet be sure of its log, fell back on the saves that it had noted for a plan, found those out of date, and issued them again. Seed 117900021 showed it.
   Other changes have since redrawn that seed, and no test has taken its place.
+- Restored keepers gave out an override before their plan. Their board ended it by a manifest and, having no plan of theirs, did not tell them. So it stayed listed.
 - An override with both bounds was confirmed while only the upper was in force (seed 79900158).
 - A host that was behind took every turn at a gateway, with rows that no manifest would name (seed 117900063).
 - The upgrade listed no earlier lift by name, so a gateway that was started late spread a lifted stop.
@@ -94,5 +97,5 @@ These have changed:
 - The gateway's rig now saves an override, and gives its manifest. `at_least_yields_to_at_most…` numbers its overrides in the order in which they are saved, and `the_lift_of_a_stop_does_not_overtake_that_of_an_at_least` gives only the later manifest.
 - `a_thiefs_override_ends_after_its_revocation…` shows the thief's piece standing while there is no leader. It used to stand until the genuine one was sealed afresh, which is no longer awaited.
 - The keepers' bench compares two plans of one revision without their manifests, and requires that each slice has one. `binds` and `tell_of` read the manifests, and require that the permit agrees.
-- `a_lift_outlasts_the_rotation_of_every_key…` no longer waits for the bytes of a lift on the gateway's disk. It asserts all that it did.
+- `a_lift_outlasts_the_rotation_of_every_key…` waits for a manifest of the next generation on the gateway's disk, where it waited for such a lift. It asserts all that it did.
 - Two tests built old disks from today's types, and now leave the manifest out. The gateway's older models set the manifest's revision to the highest.

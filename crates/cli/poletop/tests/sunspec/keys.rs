@@ -208,6 +208,11 @@ impl Rig {
         self.deliver_profiles();
         self.await_words("rotate retire --all --below 2", "Saved");
     }
+
+    fn saved_by(&self, gateway: &str) -> Vec<u8> {
+        let files = fs::read_dir(self.config(gateway).with_file_name("data")).unwrap().flatten();
+        files.flat_map(|file| fs::read(file.path()).unwrap_or_default()).collect()
+    }
 }
 
 #[test]
@@ -221,6 +226,9 @@ fn a_lift_outlasts_the_rotation_of_every_key_and_then_the_loss_of_the_keepers_lo
     CONTROLLERS.iter().for_each(|node| rig.stop(node));
     CONTROLLERS.iter().for_each(|node| rig.start(node));
     rig.rotate_every_key();
+    // A manifest's list of slices, with only the first revision of the next generation.
+    let slices = [1, 0x80, 0x94, 0xeb, 0xdc, 3];
+    eventually("the lift is sealed afresh", || rig.saved_by("bus/b2").windows(slices.len()).any(|it| it == slices));
 
     let nodes = [&CONTROLLERS[..], &GATEWAYS].concat();
     nodes.iter().for_each(|node| rig.stop(node));

@@ -39,6 +39,8 @@ pub struct Carrier {
     found: BTreeSet<DirectiveId>,
     /// The overrides that manifests have ended, until that keeper has said that it knows.
     lifted: BTreeSet<Subject>,
+    /// Restored keepers give out their overrides before they have published a plan.
+    has_a_keeper: bool,
     /// On a keeper's board, the peers that did not answer at the last look.
     silent: BTreeSet<NodeId>,
     next_look: Option<Instant>,
@@ -114,6 +116,7 @@ impl Carrier {
 
     /// From the keeper on this board.
     pub fn spread(&mut self, all: Vec<SealedDirective>, seals: &dyn Signatures, out: &Outside) {
+        self.has_a_keeper = true;
         for sealed in all {
             self.found.remove(&sealed.directive.id());
             let sealer = KeyId { holder: out.me, generation: sealed.key_generation(seals) };
@@ -282,7 +285,8 @@ impl Carrier {
                 }
             }
         }
-        self.lifted.extend(ended.iter().map(|id| id.subject).filter(|_| stock.published().next().is_some()));
+        let has_a_keeper = self.has_a_keeper || stock.published().next().is_some();
+        self.lifted.extend(ended.iter().map(|id| id.subject).filter(|_| has_a_keeper));
         self.directives.forget(&ended);
         if !unknown.is_empty() {
             self.directives.doubt_that_peers_have(&unknown);
