@@ -63,10 +63,13 @@ fn wrong_bands_cost_traffic_or_time_and_no_promise() {
             are_fewer(wide, narrow) && are_fewer(right, narrow),
             "seed {seed}: {wide:?}, {right:?} and {narrow:?} packets"
         );
-        // Wide bands have something to save only if readings leave the right ones.
-        let [wide, right] = [Some(WrongBands::Wide), None].map(|bands| packets(bands, 0.005, seed));
-        assert!(are_fewer(wide, right), "seed {seed}: {wide:?} and {right:?} packets");
     }
+    // Wide bands have something to save only if readings leave the right ones. One draw's losses can cost more than that.
+    let [wide, right] = [Some(WrongBands::Wide), None].map(|bands| {
+        (1..=12).map(|seed| packets(bands, 0.005, seed)).fold([0, 0], |sum, one| [sum[0] + one[0], sum[1] + one[1]])
+    });
+    println!("{wide:?} packets with wide bands, and {right:?} with the right ones");
+    assert!(are_fewer(wide.map(|it| it * 102 / 100), right));
 }
 
 #[test]
