@@ -307,7 +307,7 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
             series: Series::default(),
             revision,
             terms,
-            is_first: false,
+            is_first: true,
             standing: Standing::Assigned,
             hosts: Vec::new(),
             states: request.kept.iter().flat_map(|it| it.rows.clone()).collect(),
