@@ -13,26 +13,37 @@ def story(poletop):
         "\n".join(RULES.splitlines()[:4])
         + """
 input  voltage(bus; pu: 0.5..1.5)  at bus.
-output limit(inverter; kw: number) at inverter.
+output limit(inverter; kw: number) at inverter take min.
 failsafe limit(I, Rated / 4) if inverter(I, _, Rated).
 limit(I, Rated) if inverter(I, B, Rated), voltage(B, V), V < 1.05, not tag(I).
 limit(I, 0)     if tag(I).
 """
     )
+    loose = rules.replace(" take min", "")
+    write("loose.rules", loose)
+    write("untagged.rules", loose.replace("limit(I, 0)     if tag(I).", ""))
     c, d = bench(poletop, rules=rules)
-    said = c.show("check coop.rules --grid grid").said + c.checked("put tag inverter=i1", "ann").said
+
+    def is_refused(line):
+        done = c.show(line)
+        return done.returncode == 1 and "would ignore `tag`" in done.said and "take min" in done.said
+
+    for line in ("check loose.rules --grid grid", "deploy loose.rules --yes"):
+        if not is_refused(line):
+            return f"`{line}` let a fail-safe ignore the tag"
+    c.checked("put tag inverter=i1", "ann")
     needs(lambda: d["i1"].kw == 0, "the tag", 30, 0.3)
     for name in ("s1", "s2", "s3"):
         c.kill(name)
     time.sleep(5)
+    needs(lambda: d["i2"].kw == 2, "its neighbour's fail-safe", 30, 0.3)
     print("With its hosts gone, the tagged i1 holds", d["i1"].kw, "kW.")
-    if d["i1"].kw > 0 and "take" not in said:
-        return "the tagged inverter was switched on, and nothing had warned of it"
+    if d["i1"].kw > 0:
+        return "the tagged inverter was switched on"
     c.start("s1", "s2", "s3")
-    write("untagged.rules", rules.replace("limit(I, 0)     if tag(I).", ""))
     needs(lambda: c.run("deploy untagged.rules --yes").returncode == 0, "a deploy", 60, 1)
-    if "no effect in fail-safe" not in c.show("deploy coop.rules").said:
-        return "a deploy that brought the rule back did not ask"
+    if not is_refused("deploy loose.rules --yes"):
+        return "a deploy that brought the rule back was not refused"
 
 
 main(story)
