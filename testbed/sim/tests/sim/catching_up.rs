@@ -1,5 +1,6 @@
 //! An area returns from an outage, and has missed something that holds its inverters at 0.
 
+use poletop_known::Issue;
 use poletop_language::Number;
 use poletop_record::Source;
 use poletop_scenario::{ConditionsChange, Disk, Fault, Override, Request, Who};
@@ -173,14 +174,22 @@ fn an_area_that_returns_before_its_uplink_waits_for_that() {
     assert_never_raised(&with_a_late_uplink(12.0).play());
 }
 
+/// The area waits 15 s of the 20 for its uplink, and then runs by what it has. Only that is the known issue.
 #[test]
 fn known_issue_an_island_obeys_a_tag_that_it_cannot_hear_of() {
+    let uplink_returns = TIMES[2] + 20.0;
+    // A depot polls every 2 s, and the slice has one round of 0.5 s in which to come.
+    let due = uplink_returns + 2.5;
     let draws = with_a_late_uplink(20.0).draws(6).map(|stage| {
-        let outcome = stage.play();
-        let writes = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > TIMES[1]));
-        let ends = writes.iter().skip(1).map(|next| next.at).chain([outcome.record.run.end]);
-        let raised = writes.iter().zip(ends).filter(|(it, _)| it.value > Number::ZERO);
-        raised.map(|(it, end)| (end - it.at).as_secs_f64()).sum()
+        let (seed, outcome) = (stage.0.seed, stage.play());
+        let writes = outcome.writes("limit", "f1i1").map(|it| (outcome.seconds(it.at), it.value));
+        let writes = Vec::from_iter(writes.filter(|&(at, _)| at > TIMES[1]));
+        let ends = writes.iter().skip(1).map(|&(at, _)| at).chain([outcome.seconds(outcome.record.run.end)]);
+        let raised = writes.iter().zip(ends).filter(|((_, value), _)| *value > Number::ZERO);
+        let spans = Vec::from_iter(raised.map(|(&(began, _), ended)| (began, ended)));
+        assert!(spans.iter().all(|&(_, ended)| ended <= due), "seed {seed}: it was raised for {spans:?}");
+        spans.iter().map(|&(began, ended)| (ended.min(uplink_returns) - began).max(0.0)).sum()
     });
-    poletop_known::Issue { measure: "seconds for which it is raised", right: 0.0, worst: 6.0 }.is_on_average(6, draws);
+    let longest = draws.fold(0.0, f64::max);
+    Issue { measure: "seconds for which it is raised with no uplink", right: 0.0, worst: 5.0 }.is(longest);
 }
