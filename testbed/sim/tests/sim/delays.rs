@@ -5,6 +5,7 @@ use poletop_record::Source;
 use poletop_scenario::{Happening, PlantEvent};
 
 use crate::stage::{Stage, seconds};
+use crate::states::Commands::{NotRepeated, Sent, Withheld};
 use crate::states::{assert_commands, cut_off_f1b5, cuts, holding, mute, swell};
 
 /// Each has `limit` give its value from soon after a voltage is high, and withdraw it some seconds after none is.
@@ -46,10 +47,12 @@ const BYSTANDERS: &str = "
     output fan(inverter; x: number) at inverter hold. fan(I, 1) if hot(I), heat(I, Y), age(I, A), Y + A > 2.
 ";
 
-/// With each of the [`DELAYS`]. f1b5 is high from the start until `falls`. With no `optional` voltage and only `kept` states, some are sure.
+/// With each of the [`DELAYS`]. f1b5 is high from the start until `falls`. The rules give `count` commands.
+///
+/// With no `optional` voltage, every state is made `kept`, and each delay that has no ramp must then be sure.
 fn assert_commands_behind_any_delay(
     clause: &str,
-    expected: usize,
+    count: usize,
     (falls, length): (f64, f64),
     story: impl Fn(Stage) -> Stage,
 ) {
@@ -63,6 +66,11 @@ fn assert_commands_behind_any_delay(
         let mut stage = shrunk(holding(clause, &rules, length));
         stage.0.events.clear();
         swell(&mut stage, 0.0, falls);
+        let expected = match count {
+            _ if clause.is_empty() && !delay.contains("rate ") => Sent(count),
+            1 => NotRepeated,
+            _ => Withheld,
+        };
         assert_commands(story(stage), "f1i2", expected);
     }
 }
@@ -86,7 +94,7 @@ fn no_delay_repeats_a_command_when_its_reading_returns() {
 }
 
 #[test]
-fn no_delay_swallows_a_command_after_a_sensor_has_died() {
+fn no_delay_swallows_a_command_in_silence_after_a_sensor_has_died() {
     assert_commands_behind_any_delay("optional", 3, (99.0, 29.0), |mut stage| {
         mute(&mut stage, "f1b5", 6.0, 99.0);
         swell_elsewhere(swell_elsewhere(stage, 13.0, 5.0), 24.0, 99.0)
@@ -120,12 +128,15 @@ fn no_delay_swallows_a_command_while_all_is_well() {
 const PULSES: &str =
     "low(I) if on(I, 0), hot(I). up(I) if on(I, 1). next on(I, 1) if low(I) for 2 s. next on(I, 0) if up(I) for 2 s.";
 
-/// The same from a ramp, which is not sure, and so with a `kept` count of the pulses.
-const NUMBERED_PULSES: &str = "
-    state level(inverter; x: -9..9 starts 0) at inverter. state pulse(inverter; on: 0..1 starts 0, n: 0..999 starts 0) at inverter kept.
-    rate level(I, 1) if pulse(I, 0, _), hot(I). rate level(I, -1) if pulse(I, 1, _).
-    next pulse(I, 1, N + 1) if pulse(I, 0, N), level(I, X), X > 2. next pulse(I, 0, N) if pulse(I, 1, N), level(I, X), X < 0.
-";
+/// The same from ramps, which are not sure, and so with a `kept` count of the pulses. One runs down, and `next` resets the other.
+const NUMBERED_PULSES: [&str; 2] = [
+    "state level(inverter; x: -9..9 starts 0) at inverter. state pulse(inverter; on: 0..1 starts 0, n: 0..999 starts 0) at inverter kept.
+     rate level(I, 1) if pulse(I, 0, _), hot(I). rate level(I, -1) if pulse(I, 1, _).
+     next pulse(I, 1, N + 1) if pulse(I, 0, N), level(I, X), X > 2. next pulse(I, 0, N) if pulse(I, 1, N), level(I, X), X < 0.",
+    "state level(inverter; x: 0..9 starts 0) at inverter. state pulse(inverter; on: 0..1 starts 0, n: 0..999 starts 0) at inverter kept.
+     rate level(I, 1) if pulse(I, 0, _), hot(I). next level(I, 0) if pulse(I, 1, _). up(I) if pulse(I, 1, _).
+     next pulse(I, 1, N + 1) if pulse(I, 0, N), level(I, X), X > 2. next pulse(I, 0, N) if pulse(I, 1, N), up(I) for 2 s.",
+];
 
 /// The command is given while `when` holds. So is `lamp` lit, which thus counts the pulses.
 fn with_ring(ring: &str, when: &str) -> Stage {
@@ -153,10 +164,13 @@ fn count_swallowed(stage: Stage) -> usize {
 
 #[test]
 fn no_pulse_of_a_ring_is_swallowed_or_repeated() {
-    let mut numbered = with_ring(&[NUMBERED_PULSES, BYSTANDERS].concat(), "pulse(I, 1, _N)");
-    let text = &mut numbered.0.program.text;
-    *text = text.replace("kw: number)", "kw: number, n: number)").replace("limit(I, 0) if", "limit(I, 0, _N) if");
-    for calm in [with_ring(&[PULSES, BYSTANDERS].concat(), "on(I, 1)"), numbered] {
+    let numbered = NUMBERED_PULSES.map(|ring| {
+        let mut stage = with_ring(&[ring, BYSTANDERS].concat(), "pulse(I, 1, _N)");
+        let text = &mut stage.0.program.text;
+        *text = text.replace("kw: number)", "kw: number, n: number)").replace("limit(I, 0) if", "limit(I, 0, _N) if");
+        stage
+    });
+    for calm in [with_ring(&[PULSES, BYSTANDERS].concat(), "on(I, 1)")].into_iter().chain(numbered) {
         let [mut from_its_deploy, mut disturbed] = [(); 2].map(|()| Stage(calm.0.clone()));
         from_its_deploy.0.program.text = calm.0.program.text.replace("V > 1.2", "V > 0.5");
         mute(&mut disturbed, "f1b5", 5.0, 5.0);

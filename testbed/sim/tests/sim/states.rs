@@ -4,6 +4,7 @@ use poletop_language::Sheet;
 use poletop_record::{Source, Time};
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request};
 
+use self::Commands::{NotRepeated, Sent, Withheld};
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, SILENCE, Stage, named, seconds};
 
@@ -69,24 +70,33 @@ fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
     stage.0.add(seconds(4.0), Happening::Plant(silence));
     let restart = PlantEvent::Field { buses: buses(), controllers: Vec::new(), fault: KILL, lasting };
     stage.0.add(seconds(12.0), Happening::Plant(restart));
-    assert_commands(stage, "f1i0", 1);
+    assert_commands(stage, "f1i0", NotRepeated);
 }
 
-/// With devices that cannot be read, which show every repeat. The rules give this inverter so many commands, and the last stands.
-/// If the output is sure, each must be sent. If not, only the first is, and the last must have an alarm if it is another.
+/// What becomes of the commands that the rules give an inverter, the last of which stands.
+#[derive(Clone, Copy)]
+pub enum Commands {
+    /// So many are sent, and no alarm stands. The output is sure.
+    Sent(usize),
+    /// The output is not sure, so only the first is sent. The last is another, and has an alarm.
+    Withheld,
+    /// There is one, and it is sent. The output is not sure, so a fault may leave an alarm.
+    NotRepeated,
+}
+
+/// With devices that cannot be read, which show every repeat.
 #[track_caller]
-pub fn assert_commands(mut stage: Stage, inverter: &str, expected: usize) {
+pub fn assert_commands(mut stage: Stage, inverter: &str, expected: Commands) {
     stage.0.devices.read_back = false;
     let text = stage.0.program.text.clone();
-    let program = poletop_language::check("held.rules", &text).unwrap();
-    let is_sure = program.frailty_behind(program.relation_named("limit").unwrap()).is_none();
     let outcome = stage.play();
     let mut alarms =
         outcome.record.plant.commands_in_doubt.iter().filter(|it| it.line.0 == "limit" && it.line.1 == inverter);
     let (sent, has_an_alarm) = (cuts(&outcome, inverter).len(), alarms.any(|it| it.until == Time::NEVER));
-    match is_sure {
-        true => assert_eq!((sent, has_an_alarm), (expected, false), "{text}"),
-        false => assert!(sent == 1 && (has_an_alarm || expected == 1), "{sent} were sent, with {has_an_alarm}: {text}"),
+    match expected {
+        Sent(count) => assert_eq!((sent, has_an_alarm), (count, false), "{text}"),
+        Withheld => assert_eq!((sent, has_an_alarm), (1, true), "{text}"),
+        NotRepeated => assert_eq!(sent, 1, "{text}"),
     }
 }
 
@@ -119,7 +129,7 @@ fn a_command_is_not_given_again_when_one_optional_reading_goes_as_another_return
         let mut stage = holding("optional", "limit(I, 0) if hot(I).", 10.0);
         mute(&mut stage, "f1b4", 1.0, 3.6 + 0.1 * f64::from(tenths));
         mute(&mut stage, "f1b5", 4.0, 3.0);
-        assert_commands(stage, "f1i0", 1);
+        assert_commands(stage, "f1i0", NotRepeated);
     }
 }
 
@@ -137,10 +147,10 @@ fn a_command_that_ends_and_begins_again_with_an_unrelated_reading_has_an_alarm()
     [(1.0, 5.0), (9.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
     // So that reading will go and come in the very frames in which the high voltage does.
     let mut stage = cut_off_f1b5(cut_off_f1b5(stage, 5.7, 0.7), 8.8, 0.7);
-    assert_commands(Stage(stage.0.clone()), "f1i0", 2);
+    assert_commands(Stage(stage.0.clone()), "f1i0", Withheld);
     let mute = PlantEvent::Mute { buses: Vec::new(), inverters: vec!["f1i1".to_owned()], lasting: Some(seconds(4.0)) };
     stage.0.add(seconds(5.0), Happening::Plant(mute));
-    assert_commands(stage, "f1i0", 2);
+    assert_commands(stage, "f1i0", Withheld);
 }
 
 #[test]
@@ -153,10 +163,10 @@ fn a_command_is_not_given_again_when_a_timer_has_ended_only_for_a_missing_readin
         limit(I, 0) if on(I, 1).
     ";
     let mut stage = holding("optional", rules, 15.0);
-    assert_commands(cut_off_f1b5(Stage(stage.0.clone()), 5.0, 7.0), "f1i0", 1);
+    assert_commands(cut_off_f1b5(Stage(stage.0.clone()), 5.0, 7.0), "f1i0", NotRepeated);
     stage.0.events.clear();
     [(1.0, 4.0), (12.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
-    assert_commands(stage, "f1i0", 2);
+    assert_commands(stage, "f1i0", Withheld);
 }
 
 #[test]
@@ -212,15 +222,15 @@ fn a_command_is_not_given_again_when_a_timer_or_a_state_follows_one_that_starts_
         long(B) if latch(B, 1).
     ";
     let state = |kind| format!("state latch(bus; on: 0..1 starts 0) at bus {kind}. {latch}");
-    for follower in ["long(B) if bus(B, _, _), was(B) for 2 s.", &state(""), &state("kept")] {
-        assert_one_command_through_an_outage(follower);
-    }
+    assert_one_command_through_an_outage("long(B) if bus(B, _, _), was(B) for 2 s.", Sent(1));
+    assert_one_command_through_an_outage(&state(""), NotRepeated);
+    assert_one_command_through_an_outage(&state("kept"), Sent(1));
 }
 
 #[test]
 fn a_command_is_not_given_again_behind_a_chain_of_three_timers() {
     let chain = "next_to(B) if bus(B, _, _), was(B) for 1 s. long(B) if bus(B, _, _), next_to(B) for 2 s.";
-    assert_one_command_through_an_outage(chain);
+    assert_one_command_through_an_outage(chain, Sent(1));
 }
 
 /// Each link of a chain makes `after` of `before`.
@@ -240,7 +250,9 @@ const LINKS: [&str; 5] = [
 
 #[test]
 fn a_command_is_not_given_again_behind_any_chain_of_states() {
-    for chain in [&[0, 0, 0, 0, 0, 0][..], &[1, 1, 1, 0], &[2, 0, 2], &[3, 1, 3, 0], &[0, 0, 4, 0, 1, 2]] {
+    let sure = [&[0, 0, 0, 0, 0, 0][..], &[1, 1, 1, 0]].map(|chain| (chain, Sent(2)));
+    let unsure = [&[2, 0, 2][..], &[3, 1, 3, 0], &[0, 0, 4, 0, 1, 2]].map(|chain| (chain, Withheld));
+    for (chain, expected) in sure.into_iter().chain(unsure) {
         let link = |(at, &link): (usize, &usize)| {
             LINKS[link].replace("before", &format!("c{at}")).replace("after", &format!("c{}", at + 1))
         };
@@ -253,7 +265,7 @@ fn a_command_is_not_given_again_behind_any_chain_of_states() {
         stage.0.events.clear();
         // An outage repeats nothing, and a real dip after it swallows nothing.
         [(0.0, 42.0), (46.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
-        assert_commands(cut_off_f1b5(stage, 18.0, 5.0), "f1i1", 2);
+        assert_commands(cut_off_f1b5(stage, 18.0, 5.0), "f1i1", expected);
     }
 }
 
@@ -267,7 +279,7 @@ fn with_a_long_ramp(rules: &str, restarts: &[f64]) -> Stage {
 #[test]
 fn a_command_is_not_given_again_when_it_returns_before_its_ramp_has_ended() {
     let rules = "limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, S), S > 2.";
-    assert_commands(with_a_long_ramp(rules, &[6.0, 14.0]), "f1i0", 1);
+    assert_commands(with_a_long_ramp(rules, &[6.0, 14.0]), "f1i0", NotRepeated);
 }
 
 #[test]
@@ -275,7 +287,7 @@ fn a_command_is_not_given_again_when_a_deploy_widens_a_ramp_that_is_on_its_way_b
     let rules = "limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, S), S > 6.";
     let stage = with_a_long_ramp(rules, &[9.0]);
     let text = stage.0.program.text.replace("0..1000", "0..2000");
-    assert_commands(stage.deploy(13.0, ProgramText { name: "wider.rules".into(), text }), "f1i0", 1);
+    assert_commands(stage.deploy(13.0, ProgramText { name: "wider.rules".into(), text }), "f1i0", NotRepeated);
 }
 
 #[test]
@@ -283,7 +295,8 @@ fn a_ramp_that_an_output_cannot_depend_on_swallows_none_of_its_commands() {
     let rules = "
         rate ramp(B, 1) if voltage(B, V), V <= 1.2.
         longest(F, max S) if ramp(B, S), bus(B, F, _).
-        limit(\"f1i1\", 1) if longest(\"f1\", S), S > 2, peak(\"f1\", _).
+        output fan(inverter; x: number) at inverter hold.
+        fan(\"f1i1\", 1) if longest(\"f1\", S), S > 2, peak(\"f1\", _).
         limit(\"f1i0\", 0) if hot(\"f1i0\").
     ";
     let mut stage = with_a_long_ramp(rules, &[]);
@@ -291,16 +304,16 @@ fn a_ramp_that_an_output_cannot_depend_on_swallows_none_of_its_commands() {
     [(1.0, 6.0), (14.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
     // The first answers of its new start have no value, and name the ramp.
     let stage = crate::field::with_fault(stage, 6.0, KILL, 2.0);
-    assert_commands(stage, "f1i0", 2);
+    assert_commands(stage, "f1i0", Sent(2));
 }
 
 /// The rules make `long` of `was`, which is a timer.
-fn assert_one_command_through_an_outage(rules: &str) {
+fn assert_one_command_through_an_outage(rules: &str, expected: Commands) {
     let rules = format!(
         "high(B) if voltage(B, V), V > 1.2. was(B) if high(B) for 5 s. {rules}
          limit(I, 0) if inverter(I, B), long(B)."
     );
-    assert_commands(cut_off_f1b5(holding("", &rules, 24.0), 10.0, 5.0), "f1i1", 1);
+    assert_commands(cut_off_f1b5(holding("", &rules, 24.0), 10.0, 5.0), "f1i1", expected);
 }
 
 #[test]
@@ -313,7 +326,7 @@ fn a_command_is_not_given_again_when_a_ramp_at_another_gateway_starts_afresh() {
     let mut stage = holding("", rules, 16.0);
     let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(0.1)));
     stage.0.add(seconds(6.0), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault: KILL, lasting }));
-    assert_commands(stage, "f1i0", 1);
+    assert_commands(stage, "f1i0", NotRepeated);
 }
 
 #[test]
@@ -321,7 +334,7 @@ fn a_command_is_given_again_after_a_dip_that_its_timer_hears_of_late() {
     let mut stage = holding("", TIMED_AT_F1B5, 16.0);
     stage.0.events.clear();
     [(1.0, 7.0), (8.2, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
-    assert_commands(cut_off_f1b5(stage, 7.9, 0.6), "f1i0", 2);
+    assert_commands(cut_off_f1b5(stage, 7.9, 0.6), "f1i0", Sent(2));
 }
 
 #[test]
@@ -329,7 +342,7 @@ fn a_command_is_given_again_when_its_timer_has_been_reset_by_a_dip() {
     let mut stage = holding("", TIMED_AT_F1B5, 16.0);
     stage.0.events.clear();
     [(1.0, 7.0), (9.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
-    assert_commands(stage, "f1i0", 2);
+    assert_commands(stage, "f1i0", Sent(2));
 }
 
 /// The devices carry out every command that they are sent, so `duplicate` sees each repeat.
@@ -652,7 +665,7 @@ fn assert_two_commands_while_a_ramp_is_in_doubt(rule: &str) {
     let mut stage = with_a_long_ramp(&format!("rate ramp(B, 1) if voltage(B, V), V <= 1.2. {rule}"), &[]);
     stage.0.events.clear();
     [(1.0, 6.0), (14.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
-    assert_commands(crate::field::with_fault(stage, 6.0, KILL, 2.0), "f1i0", 2);
+    assert_commands(crate::field::with_fault(stage, 6.0, KILL, 2.0), "f1i0", Withheld);
 }
 
 #[test]
@@ -671,7 +684,7 @@ fn a_command_that_facts_end_and_give_again_has_an_alarm_though_its_ramp_has_neve
     ";
     let mut stage = holding("", rules, 9.0);
     stage.0.events.clear();
-    assert_commands(stage.put_ceiling(0.5, 0.5).put_ceiling(3.0, 500.0).put_ceiling(6.0, 0.5), "f1i0", 2);
+    assert_commands(stage.put_ceiling(0.5, 0.5).put_ceiling(3.0, 500.0).put_ceiling(6.0, 0.5), "f1i0", Withheld);
 }
 
 /// Nothing can say what row the ramp would have had.
@@ -689,7 +702,7 @@ fn a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_readin
         let at = 5.0 + 0.1 * f64::from(tenths);
         let mut stage = crate::field::with_fault(holding("optional", rules, 12.0), at, KILL, 0.05);
         mute(&mut stage, "f1b5", at, 0.2);
-        assert_commands(cut_off_f1b5(stage, at, 0.45), "f1i0", 1);
+        assert_commands(cut_off_f1b5(stage, at, 0.45), "f1i0", NotRepeated);
     }
 }
 
@@ -700,7 +713,7 @@ fn a_command_is_not_given_again_when_a_kept_ramp_goes_back_to_its_last_saved_row
         rate ramp(B, 1) if voltage(B, V), V > 1.2.
         limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, 3).
     ";
-    assert_commands(crate::field::with_fault(holding("", rules, 16.0), 6.0, KILL, 0.1), "f1i0", 1);
+    assert_commands(crate::field::with_fault(holding("", rules, 16.0), 6.0, KILL, 0.1), "f1i0", NotRepeated);
 }
 
 /// The feeder is cut once no voltage that is heard has been high for 5 s.
@@ -957,12 +970,11 @@ fn a_timer_that_has_ended_stays_so_while_its_new_atom_holds() {
     for at in [8.3, 9.0, 10.5, 12.0] {
         let outcome = raising_the_threshold(3.0, at);
         let later = outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 7.0);
-        let mut values = Vec::from_iter(later.map(|it| it.value.to_f64()));
+        let writes = Vec::from_iter(later.map(|it| (it.value.to_f64(), it.source)));
         // The last answer of the old plan may be from before the new atom began. The timer is then missing, and its cut bounds the fail-safe.
-        if at < 9.0 {
-            values.dedup();
-        }
-        assert_eq!(values, [0.0], "after a deploy at {at}");
+        let most = if at < 9.0 { 3 } else { 1 };
+        assert!(writes.len() <= most && writes.iter().all(|it| it.0 == 0.0), "{writes:?} after a deploy at {at}");
+        assert_eq!(writes.last(), Some(&(0.0, Source::Rule)), "after a deploy at {at}");
     }
 }
 
@@ -978,7 +990,7 @@ fn a_command_is_not_given_again_when_its_timers_threshold_is_raised() {
     stage.0.events.clear();
     swell(&mut stage, 7.0, 30.0);
     let text = stage.0.program.text.replace("V > 0.5", "V > 1.2");
-    assert_commands(stage.deploy(8.5, ProgramText { name: "higher.rules".into(), text }), "f1i0", 1);
+    assert_commands(stage.deploy(8.5, ProgramText { name: "higher.rules".into(), text }), "f1i0", Sent(1));
 }
 
 #[test]
