@@ -11,4 +11,4 @@ until that is confirmed. A first deploy is never asked about, and shows the warn
 
 A warning for every such rule would fire on `limit(I, Rated) if exempt(I), ...`, which holds nothing back. So a table's own number is let by, and so is any rule if the fail-safe is 0. The check does no arithmetic.
 
-**Tests.** The story `tag_without_take_lets_go`. **Cost.** A script that deploys such a program over another needs `--yes`.
+**Tests.** The story `tag_without_take_lets_go`. Such a program has since come to be refused, and the story [now asks for that](../bounds-from-one-draw.md). **Cost.** A script that deploys such a program over another needs `--yes`.
