@@ -929,7 +929,7 @@ fn a_timer_counts_from_a_dip_of_two_ticks_between_two_noisy_readings() {
 
 /// The voltage has always been over 0.5, and is over 1.2 from second 8. A deploy raises the threshold from the one to the other, and
 /// makes the cut 0 in place of 3.
-fn raising_the_threshold(timer_s: f64, at: f64) -> Outcome {
+fn raising_the_threshold(timer_s: f64, at: f64) -> Stage {
     let rules = format!(
         "over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
         limit(I, 5) if inverter(I, _).
@@ -938,13 +938,13 @@ fn raising_the_threshold(timer_s: f64, at: f64) -> Outcome {
     let mut stage = village(&rules, at + timer_s + 3.0);
     swell(&mut stage, 8.0, 30.0);
     let text = stage.0.program.text.replace("V > 0.5", "V > 1.2").replace("limit(I, 3)", "limit(I, 0)");
-    stage.deploy(at, ProgramText { name: "higher.rules".into(), text }).play()
+    stage.deploy(at, ProgramText { name: "higher.rules".into(), text })
 }
 
 #[test]
 fn a_running_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised() {
     for at in [7.5, 8.1, 9.0, 10.5, 12.0_f64] {
-        let (cut, due) = (cuts(&raising_the_threshold(14.0, at), "f1i0")[0], at.max(8.0) + 14.0);
+        let (cut, due) = (cuts(&raising_the_threshold(14.0, at).play(), "f1i0")[0], at.max(8.0) + 14.0);
         assert!(cut >= due, "it counted time under the old threshold: {cut} after a deploy at {at}");
         assert!(cut < due + 1.0, "it was cut at {cut} after a deploy at {at}");
     }
@@ -965,22 +965,35 @@ fn a_timer_runs_on_while_its_threshold_is_lowered_again_and_again() {
     assert!(matches!(cuts[..], [at] if (8.0..9.0).contains(&at)), "{cuts:?}");
 }
 
+/// The value, source and revision of each write to f1i0 once the first plan has cut it to 3.
+fn writes_after_the_first_cut(stage: Stage) -> Vec<(f64, Source, u64)> {
+    let outcome = stage.play();
+    let later = outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 7.0);
+    later.map(|it| (it.value.to_f64(), it.source, it.revision.0)).collect()
+}
+
 #[test]
 fn a_timer_that_has_ended_stays_so_while_its_new_atom_holds() {
-    for at in [8.3, 9.0, 10.5, 12.0] {
-        let outcome = raising_the_threshold(3.0, at);
-        let later = outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 7.0);
-        let writes = Vec::from_iter(later.map(|it| (it.value.to_f64(), it.source)));
-        // The last answer of the old plan may be from before the new atom began. The timer is then missing, and its cut bounds the fail-safe.
-        let most = if at < 9.0 { 3 } else { 1 };
-        assert!(writes.len() <= most && writes.iter().all(|it| it.0 == 0.0), "{writes:?} after a deploy at {at}");
-        assert_eq!(writes.last(), Some(&(0.0, Source::Rule)), "after a deploy at {at}");
+    for at in [9.0, 10.5, 12.0] {
+        let writes = writes_after_the_first_cut(raising_the_threshold(3.0, at));
+        assert_eq!(writes, [(0.0, Source::Rule, 2)], "after a deploy at {at}");
+    }
+}
+
+/// The last answer of the old plan may be from before the new atom began. The timer is then missing under both plans, and
+/// each has its own fail-safe: the old its declared 1, which is under its cut of 3, and the new its cut of 0.
+#[test]
+fn a_timer_that_has_ended_stays_so_or_fails_safe_if_its_new_atom_has_only_just_begun() {
+    let longest = [(1.0, Source::Failsafe, 1), (0.0, Source::Failsafe, 2), (0.0, Source::Rule, 2)];
+    for stage in raising_the_threshold(3.0, 8.3).draws(4) {
+        let writes = writes_after_the_first_cut(stage);
+        assert!(!writes.is_empty() && longest.ends_with(&writes), "{writes:?}");
     }
 }
 
 #[test]
 fn a_timer_that_has_ended_starts_again_if_its_new_atom_does_not_hold() {
-    let cut = cuts(&raising_the_threshold(3.0, 7.0), "f1i0")[0];
+    let cut = cuts(&raising_the_threshold(3.0, 7.0).play(), "f1i0")[0];
     assert!((11.0..12.0).contains(&cut), "{cut}");
 }
 
