@@ -17,6 +17,12 @@ Seeds 79500051, 79500106 and 79500233, in which a tester (a model) who wrote non
 **A wrong turn.** At first a start wrote nothing to an output that a deploy had declared `hold` meanwhile, so that an old disk could not replace a command. A reader of the changed tests pointed out that one
 fault then left a leased value for good, at equipment with no timer. The fail-safe is owed again, and the tests that had lost that case have it back.
 
+**A duplicate that was the plant's.** Seed 50000013 failed `duplicate`. One deploy dropped `limit` and moved three inverters to another gateway, which wrote their last fail-safe with a lease of 2 s, and was then killed and lost its disk.
+Its next start wrote that fail-safe again, 3.9 s after the lease's end, and the record had no lapse in between. The first guess was that the product or the judge was wrong.
+But the plant ran the equipment's timer only for devices that a gateway samples, and it gives a gateway none that the program no longer uses. It now runs that timer for every device that the gateway has written.
+The gateway and the judge are unchanged, and no excuse was added: a value that is written again within its lease still fails. The write after the lapse is the one that the table above allows an empty disk.
+It does give a device the value that it already shows. That start cannot tell whether the last one wrote, and sparing such a device would need a numbered write that reads first, which was not tried.
+
 **What is left.**
 
 - Equipment with no timer, and a client of the socket, cannot show that a value has settled, so they can still get an old disk's fail-safe. The outside check's `known`, with seed 1966 and 20 controllers,

@@ -1,6 +1,6 @@
 //! One gateway's box: its clock and disk, which outlast a crash, and the gateway that runs on it, which does not.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +35,8 @@ pub struct FieldGateway {
     pub area: usize,
     /// The plant's devices that it samples.
     pub devices: Vec<usize>,
+    /// Those that it has written to. It need not sample one whose outputs have all been dropped.
+    pub written: BTreeSet<usize>,
     /// That of the last assignment whose devices were added to those.
     reached: poletop_plan::Revision,
     pub clock: Clock,
@@ -92,6 +94,7 @@ impl FieldGateway {
             info,
             area: 0,
             devices,
+            written: BTreeSet::new(),
             reached: Default::default(),
             clock,
             timer,
