@@ -23,6 +23,10 @@ My first version counted the 3 s twice, once for the gateway's trouble and once 
 **What it still lets pass.** Two controllers out in an area excuse that area, though a site has four hosts. A state that its gateway reports as missing is a cause, since after a fault the language may demand that.
 One link that is too slow excuses everybody, since the record has only the worst. Spells of under 2 s in all are only counted, in `failsafe_share`. A run that is void for the plant's lag is unchecked, since its gateways were starved. The peers are not held to it, since all their devices need one centre.
 
+**Four seeds meet the deaf gateway's open issue.** In 140000000, 140000004, 140000008 and 140000012 a deploy comes while a gateway is deaf. They fail `bystanders` alone, at 28, 11, 2 and 4 outputs: 45 of the 50 that it checks, for some 3 to 6 s in the first example of each.
+`the_first_seeds_with_rare_faults_pass` still asks of those four all that it did before this check existed, and asks `bystanders` too of the other twelve.
+`known_issue_a_deaf_gateway_and_a_deploy_cost_the_others_no_failsafe` bounds their sum at 48, and allows them no other violation. The product's fault is not cured.
+
 ## The others
 
 | what was wrong | now |
