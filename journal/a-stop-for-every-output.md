@@ -46,3 +46,6 @@ The refusal is kept apart from the checks, as a program's `hazards`, because kee
 | The search's random programs get `stop none`, and a `take` where keepers demand one | A random deploy loosens nearly any stop, and was rightly refused. So the search stops only `limit`, as before, and the outputs that it adds for schedules and in the examples. |
 | The search's output `allowed` has a fail-safe of 0 for -1 | It has no `take`, and was refused for ignoring its schedule. |
 | A plan that `switching.rules` makes too large with a live `position` is tried without `topology` | The checks now refuse a live topology before the compiler sees it. |
+
+**A gap.** With `stop none`, no random output but `limit` tests the stop, so `a_stop_holds_an_output_that_a_deploy_has_just_dropped` may no longer meet its case.
+A reader of the changed tests proposed `stop 0` in `deployable`, with `stop none` only where a column's range lacks 0: no later edition loosens a constant, so keepers should accept it. It has not been tried, and which seeds would fail with it is not known.
