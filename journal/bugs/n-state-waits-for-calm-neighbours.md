@@ -25,3 +25,17 @@ turn, so a state that jumps all the time makes its scope busy, and no more than 
 **Test.** `a_state_that_has_just_jumped_waits_for_no_reading_that_it_cannot_depend_on`, `a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times`,
 `a_timer_that_has_just_been_reset_ends_within_a_second_of_its_time` and `the_second_change_of_a_hold_output_does_not_wait_for_calm_neighbours`. The slowest of 16 cuts
 by a latch on the feeder's peak now takes 0.3 s.
+
+**Later: it asked a round too late.** That test then gave 0.517 s against its 0.5. It failed with 1 of 8 other lucks, at 0.70 s, and had failed with 3 of 8 at `6162f023`.
+The gateway asked only once it had ignored a command, so the request went up and down the tree after the over-voltage had. A state now asks as it jumps.
+These are the slowest of 16 cuts, in each of eight seeds:
+
+| | slowest cut, s |
+| --- | --- |
+| 2 s after the last jump | at most 0.03 |
+| 0.3 s after it, asking late | 0.34 to 0.52 |
+| The same, with no loss of packets | 0.37 to 0.48 |
+| 0.3 s after it, asking at the jump | 0.20 to 0.33 |
+
+So a cut just after a jump is still later than others. Each jump on the scope's readings now costs that scope a round, from the same budget, even if no command follows. We did not measure that traffic.
+A jump that must be saved first still asks late. The test is unchanged.

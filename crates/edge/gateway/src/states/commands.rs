@@ -90,7 +90,7 @@ impl State {
             Command::Rate(_) => !self.is_timer(),
             _ => false,
         };
-        self.is_waiting = would_move && oldest <= self.jumped;
+        self.is_waiting = (would_move || self.is_waiting && !self.is_timer()) && oldest <= self.jumped;
         let is_admitted = oldest > self.jumped || self.is_timer() && !would_move;
         self.has_been_commanded |= is_admitted && *command != Command::Failsafe;
         is_admitted
@@ -117,6 +117,7 @@ impl State {
         if matches!(command, Command::Rate(_)) && self.is_timer() {
             self.lengthen_spell(evidence, now);
         }
+        self.is_waiting |= jumps && !self.is_timer();
         let unreached_before = std::mem::replace(&mut self.unreached, evidence.unreached);
         jumps || was_blind || self.unreached != unreached_before
     }

@@ -71,7 +71,7 @@ struct State {
     rate: Option<(Values, Instant)>,
     /// For a timer, this is also from when it counts.
     jumped: Instant,
-    /// Whether the last command would have moved it, and was ignored for the age of its readings.
+    /// Whether it has jumped, or has ignored a command that would have moved it, and no readings from after its jump have come since.
     is_waiting: bool,
     timer: Timer,
     /// The names of its columns.
