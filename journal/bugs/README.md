@@ -712,6 +712,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A value beyond a register map's `min` was shown as in force](value-beyond-a-maps-min-was-shown-as-in-force.md)
 - [A setpoint that does not fit its register is shown as in force](value-beyond-its-register-is-shown-as-written.md)
 - [Vars were cut to the limit on watts, and shown as written](vars-are-cut-to-the-limit-on-watts.md)
+- [A timer goes missing if a deploy comes just after its new atom has begun](timer-goes-missing-at-a-deploy.md) **Open.**
 - [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
 - [`watch` showed a fail-safe that was not in the device](watch-shows-a-failsafe-that-is-not-in-the-device.md)
 - [After a lift, `watch` showed 0 for a dropped limit that was at its fail-safe](watch-was-wrong-after-a-lift.md)
