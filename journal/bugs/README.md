@@ -721,3 +721,8 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`why --at` showed the minute before, until the right one was collected](why-at-showed-the-minute-before.md)
 - [A withdrawal that a gateway lacks is not named](withdrawal-that-a-gateway-lacks-is-not-named.md)
 - [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)
+
+## Of `1dd232bf`, and found while those were being fixed
+
+- [`explain` leaves out the proofs of order](explain-leaves-out-the-proofs-of-order.md)
+- [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
