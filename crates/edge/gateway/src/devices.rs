@@ -107,6 +107,15 @@ impl Devices {
         stays
     }
 
+    /// The row of a schedule or a state that bounds fail-safes. A simulation may play a state back, as it does a reading.
+    pub fn read_bound(&self, input: &Input, as_of: Revision, now: Instant) -> Option<Values> {
+        match self.sensors.find(input).filter(|&sensor| self.counts(sensor, input, as_of)) {
+            _ if input.is_scheduled => self.timetables.read(input),
+            Some(sensor) => self.sensors.read(sensor, input, now).map(|(_, values)| values),
+            None => self.states.standing(input, as_of),
+        }
+    }
+
     /// Whether the input is to be read from this sensor.
     fn counts(&self, sensor: SensorId, input: &Input, as_of: Revision) -> bool {
         self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !self.is_own(input, as_of))

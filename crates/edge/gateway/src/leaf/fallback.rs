@@ -35,7 +35,7 @@ impl Fallback {
             followed: None,
             awaited_until: None,
         };
-        fallback.follow(charge, 0, devices);
+        fallback.follow(charge, 0, devices, out.now);
         Some(fallback)
     }
 
@@ -56,20 +56,18 @@ impl Fallback {
     }
 
     /// A ramp is looked at once for each `frame`, so that a value and its fail-safe change in one write.
-    pub fn follow(&mut self, Charge { duty, as_of, .. }: &Charge, frame: u64, devices: &mut Devices) {
-        let Devices { timetables, states, outputs, .. } = devices;
-        let editions = (timetables.edition, states.edition, frame);
+    pub fn follow(&mut self, Charge { duty, as_of, .. }: &Charge, frame: u64, devices: &mut Devices, now: Instant) {
+        let editions = (devices.timetables.edition, devices.states.edition, frame);
         if self.followed.replace(editions) == Some(editions) {
             return;
         }
         for (place, row) in &mut self.rows {
-            let input = &duty.inputs[*place];
-            *row = if input.is_scheduled { timetables.read(input) } else { states.standing(input, *as_of) };
+            *row = devices.read_bound(&duty.inputs[*place], *as_of, now);
             self.evaluator.set_reading(*place, row.as_deref());
         }
         for (place, (output, &port)) in duty.outputs.iter().zip(&self.ports).enumerate() {
             if let Command::Set(failsafe) = self.evaluator.command(place, &output.kind) {
-                outputs.schedule_failsafe(port, duty.revision, failsafe);
+                devices.outputs.schedule_failsafe(port, duty.revision, failsafe);
             }
         }
     }

@@ -130,7 +130,7 @@ impl Leaf {
             fallback
                 .await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + LONGEST_DELIVERY), devices);
         }
-        fallback.follow(&self.charge, self.edge.offered().map_or(0, |frame| frame.id), devices);
+        fallback.follow(&self.charge, self.edge.offered().map_or(0, |frame| frame.id), devices, out.now);
         self.fallback = Some(fallback);
     }
 
