@@ -189,6 +189,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | entry | does it stand? |
 | --- | --- |
 | [Sorting the tests before the edge is replaced](sorting-the-tests.md) | A record |
+| [Changes to tests in the fourth round, reviewed](test-changes-fourth-round.md) | A record |
 | [Changes to tests in the third round, reviewed](test-changes-third-round.md) | A record |
 | [Changes to tests, reviewed](test-changes-last-round.md) | A record |
 | [Later changes to tests in the last round, reviewed](test-changes-last-round-2.md) | A record |

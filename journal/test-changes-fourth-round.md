@@ -1,0 +1,83 @@
+# Changes to tests in the fourth round, reviewed
+
+A fault test that fails is not loosened. One that is wrong is replaced by one as strict, and someone who did not write the change checks it.
+This is that check, by a reader (a model) who wrote none of the changes. It read `git diff 1dd232bf 5ad98033` of the tests, stories, cases, judges and rigs, and of the tests inside source files,
+and compared the two lists of tests' names. **Nothing was built or run for it.** Tests that were only added were read only where they replace another. [An earlier review](test-changes-third-round.md) has those before.
+
+## What was weaker
+
+These still ask less than they did.
+
+| change | what it lets through | what would make it as strict |
+| --- | --- | --- |
+| `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` has become a known issue. | It allowed no such fail-safe in 120 draws, and passed at `1dd232bf`. It now allows three. Today's build had one, and the earlier build none in 360 other draws, so it may be a regression. | Play the same draws on both builds, and cure any difference. |
+| The half of `explain_foretells_the_busiest_boards_bytes…` with `local` gateways has become a known issue. | 1.7 times on the mean, where one draw had to be within 1.5. [The cause is known](bugs/explain-leaves-out-the-proofs-of-order.md). | Count the proofs in the cost model. |
+| A lifted stop can come back after 64 later ones, until a leader hears of it. | Any node used to end it after a hundred. It now has a known issue. | End it with no leader. |
+| The search declares every random output but `limit` as `stop none`. | No random program tests a stop of other outputs. Its pinned seed of a dropped output under a stop may test nothing. | Declare `stop 0`, which no later program loosens. |
+
+These were weaker, and have been mended. The reader read each mend.
+
+| change | now |
+| --- | --- |
+| A test of restarts had lost the output that is declared `hold` while its gateway is down. That hid a leased value which stayed for good at equipment with no timer. | The product is mended, and the case is back. |
+| `assert_commands` asked the product whether to demand every command. One test had thereby come to demand the opposite of its name. A ring of pulses had been dropped. | Each test says what it expects, and the ring is back. |
+| `a_timer_that_has_ended_stays_so_while_its_new_atom_holds` allowed any number of writes of 0 at one of its four times. | That time allows one exact sequence, in four draws. It admits a fail-safe that the old test forbade, as missing timers do. That is under the old cut, so nothing is lifted, and it is a known issue. That issue's bound of 3 s is the timer's whole time, and says little. |
+| Every timer in the gateway's tests was `afresh`. | The default kind is tested too. |
+| The test of an old disk's lower bound passed in fail-safe, and that of a thief's manifest no longer asked that it goes nowhere. | Both assertions are back. |
+
+## The judges
+
+| change | why | is it as strict? |
+| --- | --- | --- |
+| `bystanders` is new, and the search's tests fail on it. The peers are not held to it. | Nothing judged a fail-safe during a fault. | Stricter. |
+| `omission` dates an answer by when the plant saw it obeyed. | The lease's end let a later outage excuse it. | Stricter. |
+| A withheld command is excused only at a write-only device. | A readable one can be asked. | Stricter. |
+| `overrides` follows a device that moves, and a stop to dropped outputs and to outputs other than `limit`. | A stop now holds those. | Stricter. The other outputs are due 5 s after the save, and not from their confirmation. |
+| `duplicate` excuses a repeat only for a higher number, or after a gap at a sure output. Its check of returning readings has gone. | The compiler decides what ends a command. | Stricter, and a swallowed repeat now fails. But it asks the language which outputs are sure, as the compiler does, so a mistake there is in both. |
+| `stale` and `convergence` bound a fail-safe by the states and timers that the device's own gateway reports. | A missing timer's cut bounds it. | They still demand one value. But they take the gateway's word, so the search cannot see a gateway forget that a timer had ended. Only `blind_timers.rs` and `blind_states.rs` can. |
+| A state's change counts from a tick before the plant saw it. | The plant looks once a tick. | It is a new excuse, and narrow: a lull ends 200 ms sooner, and no deadline moves. |
+| `stale` takes a dropped output's fail-safe from the last revision that declared it for that device. | It stays in the plan. | Yes. It is one value, from the reference. |
+| `stale` allows either row in the microsecond in which they change. | Their order is not recorded. | Yes. A test shows that a microsecond later fails. |
+| `reversal` compares lane by lane. | It was too slow on a grid-wide total. | Yes in the search and the simulator. Without `--everything`, a scope of over 5,000 readings now has unchecked cases after a deploy that moves lanes, and they are counted. |
+| The plant spares a settled value within its bounds, and a frozen calendar stands in the middle of a second. | So do the drivers. The calendar read one second or another by luck. | Yes. The plant's readable devices all show a timer, so no simulated test has equipment without one. |
+
+No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare` or the tick for states fails the nearest wrong run.
+
+## The tests
+
+| change | why | is it as strict? |
+| --- | --- | --- |
+| Tests of named absences and doubt, of lifts as messages and the waits between kinds of change, of what hosts stored of leases, of mixed fleets, and of `testbed/twins`, are deleted. | They went with their mechanisms. | Each meaning that is left has a test, but for those in the first table. |
+| Eight stories, the Rust tests and one outside check of going back a release are deleted. | Going back is now a restore. | They went with their mechanism, and the joining of two logs is still tested. No test plays the new procedure. |
+| Tests of `hold` outputs behind `optional` readings, ramps or states that are not `kept` want one command and an alarm. | Those outputs are not sure. | They ask less, by design. Sure outputs must have every command, now at a device that shows each repeat. |
+| Three stories count only writes that are `new`. | The client is told of a value that may be in force. | Yes. The manual has always said that such a write is no actuation. |
+| `known_issue_` tests give a figure in place of `should_panic`, and four open stories are now played. | They passed however bad they got. | Stricter. Many bounds are loose. |
+| `known_issue_an_island…` allows 5 s before the uplink returns and 2.5 s after, in each of six draws. | Its first bound, of 6 s in all, [came from one draw](bounds-from-one-draw.md). | Stricter than at `1dd232bf`, where it had none. It was raised after failures, but both figures follow from the code. |
+| Wide bands must save 2% over twelve draws, where they had to save anything in each of three. | One draw's losses can outweigh it. | Yes on the whole, though one draw may now go the other way. |
+| Four of the first seeds with rare faults are excused `bystanders`, and a known issue counts them. | They meet the deaf gateway's open bug. | Yes. They ask all that they did. A bound of 48 among 50 outputs says little. |
+| The plant runs equipment's timers at devices that no gateway samples. | A dropped output never lapsed, so a right write looked like a duplicate. | Yes. No excuse is added. |
+| An open scenario is bounded on the mean of six seeds, with the same bounds. | One draw [gave 4 or 162](bounds-from-one-draw.md). | Stricter than at `1dd232bf`, where none had a bound. A void draw fails no story that is `chance`, as before. |
+| The story `tag_without_take_lets_go` demands a refusal, where a warning did. | Such a program is refused. | Stricter. |
+| `a_gateway_that_is_moved_to_a_dark_area…` has become a known issue. | It always asserted that the others fail safe, which `bystanders` rightly fails. | Yes. Its faults and assertions are the same, and every other check must pass. |
+| The test of deep formulas counts instructions. | Times failed by luck. | Yes: the same programs and factor, with no best of 50. It cannot see a cost that is only in the cache. |
+| A battery's random outputs have their own names. | A record cannot tell two tables' devices with one id apart. | It takes a case out of a range of seeds that is new. An output that moves between two such tables is now untested. |
+| Random programs get the `take` that keepers demand, and one state in five `stands`. The search's `allowed` has a fail-safe of 0, not -1. | Keepers refuse the old programs. | Yes, but a pinned seed may now run another program than the one in which it failed. |
+| The outside check's instruments are `stop none`. | A stop would hold them. | Yes. They run on, as they did. |
+| Rows of `second-hold` and `second-capacitor` have changed, and so has the SQLite oracle. | Missing timers, and marks by way of states. | Yes. The oracle now takes its list of bounding rules from the language. |
+| Tests of old and empty disks, and two stories of a late restore, also wipe the hosts' records. | The hosts would give the row back. | Yes. Without that they would pass for the wrong reason. |
+| Three tests of moves, drops and empty disks expect a row where they expected none, or none where they expected an empty one. | Stamps. | Yes, and the budget of permits is halved. |
+| Two stories' wild readings are `0xfff0`, not `0xffff`. | That now means no value. | Yes. They would otherwise test nothing. |
+| The test of a lift through a rotation waits for a new manifest, where it waited for a new lift. | Lifts have no seals of their own. | Yes. |
+| Repeated changes must warn that they are not in force, some programs gain `take min`, maps gain `signs_of_life`, bulk saves say `--no-wait`, and the console's tests answer a new question. | New refusals and warnings. | Yes. |
+
+## The 21 rows of wrong or missed values
+
+| rows | what tests each now |
+| --- | --- |
+| Restarted hosts and an `--at-least`; an old disk at a removed device; old fail-safes; an empty disk's hosts; a deleted tag; a trip with no leader; a dropped state; a busy row; a deaf area; a late restore; two rows of ended timers; a `hold` output around a timer; spans of hours; a narrowed rule | The same test or story, now plain, or one that asks more. |
+| An old disk's lifted override | A test of one bound and of both. A lifted `--at-most` still holds until its manifest comes, by design. |
+| A fail-safe that follows another row | The same seed and one more. It was the judge's and the plant's mistake. |
+| A ring of states | The same ring, with its latch `kept` and its voltage required. The old program is not sure, and gets alarms. |
+| A `hold` command that ends and begins while its gateway is away | **It is cured only for a numbered command.** The rest is among what cannot be cured, with its test. |
+| An `optional` reading that is left out on harsh links | **No test, and it was never traced.** It is among the limits. |
+| Seeds 79800493 and 79800085 | The same seeds, now in twelve draws each. They were never traced, so nothing shows which change cured them. |
