@@ -20,6 +20,8 @@ pub struct Saves {
     pub whole_up_to: Revision,
     /// When a host last spoke of a newer assignment, and whether one has come since. That word has no seal, so it soon ends.
     outdated: Option<(Instant, bool)>,
+    /// The revision that it spoke of.
+    awaited: Revision,
     /// The first answer of an output that is not in service must last until then at least, or it may rest on a schedule that has been replaced.
     pub earliest_first_lease: Option<Instant>,
     /// Whether nothing is to return to service yet, for fear that the permit is out of date.
@@ -33,8 +35,10 @@ pub struct Saves {
 
 impl Saves {
     /// An old plan may then keep an output in service, but brings back none that has lapsed, nor any state.
-    pub fn note_a_newer_assignment(&mut self, now: Instant) {
-        self.outdated = Some((now, false));
+    /// Each host speaks of a revision, and the wait runs from the first. Only one that repeats itself, unanswered, begins it again.
+    pub fn note_a_newer_assignment(&mut self, revision: Revision, is_a_repeat: bool, now: Instant) {
+        let first = self.outdated.filter(|_| revision == self.awaited && !is_a_repeat);
+        (self.outdated, self.awaited) = (Some((first.map_or(now, |(at, _)| at), false)), revision);
     }
 
     pub fn note_assignment(&mut self) {
