@@ -782,7 +782,7 @@ test("Lakeshore's 520 feeders can be searched, and its largest is drawn whole", 
   await follow("Grid");
   await see("of 520 feeders");
   assert.equal(await page.locator(".tile").count(), 520);
-  assert.match(await page.locator("tbody tr").first().innerText(), /^f300\s+over limit/);
+  assert.match(await panel("Worst first").locator("tbody tr").first().innerText(), /^f300\s+over limit/);
   await photograph(page, "lakeshore");
   await page.getByRole("searchbox").fill("f519");
   await row("f519").waitFor();
