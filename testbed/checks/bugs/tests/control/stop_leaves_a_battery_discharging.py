@@ -4,6 +4,8 @@ The battery should go to 0. It keeps its 5 kW, while the command says that all d
 The command must also name each output that it does not stop.
 """
 
+import time
+
 from rig.cluster import Cluster
 from rig.equipment import Equipment
 from rig.story import main, needs, until
@@ -39,6 +41,7 @@ def story(poletop):
     site = ReadBack(cluster, "bus/b1", ["inverter/pv1", "battery/bat1"], dict)
     cluster.deploy(PROGRAM)
     needs(lambda: site.held("inverter/pv1") == site.held("battery/bat1", "discharge") == 5, "control")
+    time.sleep(3)  # A stop waits only for a client that has already said what it holds.
     stop = cluster.show("stop")
     if not until(lambda: site.held("battery/bat1", "discharge") == 0, 10):
         yield f"10 s after the stop, the battery discharges {site.held('battery/bat1', 'discharge')} kW"

@@ -31,7 +31,7 @@ def story(poletop):
 
     def save(device, kw):
         write("rows.csv", "inverter,from,until,kw", f"{device},{span},{kw}")
-        cluster.must("schedule envelope --from rows.csv")
+        cluster.must("schedule envelope --from rows.csv --yes")
 
     save("i1", 9)
     cluster.must("backup monday.backup")
