@@ -47,4 +47,4 @@ pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use shape::{Circuits, Shape};
 pub use slice::{Label, SealedSlice, Slice};
-pub use timing::Timing;
+pub use timing::{Timing, UnfitTiming};
