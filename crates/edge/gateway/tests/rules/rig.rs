@@ -389,7 +389,7 @@ impl Rig {
         let note = Note::new(
             channel,
             Header::Down(down),
-            Some(Dated { age_ms: age.as_millis() as u16, frame: Arc::new(frame) }),
+            Some(Dated { age_ms: age.as_millis() as u32, frame: Arc::new(frame) }),
         );
         self.say(host, Message::Note(note));
     }

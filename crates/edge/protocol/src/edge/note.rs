@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::{Bands, Post, Span, Terms};
 use crate::Frame;
 use crate::link::Sender;
-use crate::timing::LONGEST_LEASE;
 
 /// An edge of a scope's tree, named by its lower end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -110,15 +109,15 @@ pub struct Down {
 /// A frame as it travels. Clocks differ, so it has an age in place of a date.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Dated {
-    pub age_ms: u16,
+    pub age_ms: u32,
     pub frame: Arc<Frame>,
 }
 
 impl Dated {
-    /// `None` if it is too old to be of use, or cannot be dated for that node.
-    pub fn new(frame: &Arc<Frame>, to: NodeId, post: &impl Post) -> Option<Dated> {
-        let age = post.age_for(to, frame.oldest).filter(|&age| age < LONGEST_LEASE)?;
-        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u16, frame: frame.clone() })
+    /// `None` if it is too old to be of use under that lease, or cannot be dated for that node.
+    pub fn new(frame: &Arc<Frame>, lease: Duration, to: NodeId, post: &impl Post) -> Option<Dated> {
+        let age = post.age_for(to, frame.oldest).filter(|&age| age < lease)?;
+        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u32, frame: frame.clone() })
     }
 
     /// Dates it on the receiver's clock. The sender's may run a little slow.

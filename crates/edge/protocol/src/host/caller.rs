@@ -169,7 +169,7 @@ impl Caller {
         self.is_first = up.is_chosen;
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
-        (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
+        (self.heard, self.due) = (now, now + up.due_in.under(rhythm.timing) + self.schedule.trip / 4);
         self.chosen_until = if up.counts_on_us() {
             (self.due + self.schedule.patience).min(now + self.schedule.lease)
         } else {
@@ -442,7 +442,7 @@ impl Caller {
             self.plan_repeat(now);
         }
         // A host with nothing to give echoes nothing, so that its children turn to its twins.
-        let frame = answer.and_then(|answer| Dated::new(answer, self.node, post));
+        let frame = answer.and_then(|answer| Dated::new(answer, self.schedule.lease, self.node, post));
         let has_frame = frame.is_some();
         if !has_frame && !is_call && !is_reminder {
             return false;

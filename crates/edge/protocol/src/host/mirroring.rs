@@ -49,19 +49,19 @@ impl Host {
             let (callers, gateway) = (callers.clone(), is_gateway.then_some(callers.start));
             // The twin may have a newer slice, which gives the child another host.
             if let Some(at) = gateway.or_else(|| self.caller(place as usize, host?)) {
-                let age_ms = frame.age_ms;
+                let (age_ms, due) = (frame.age_ms, now + due_in.under(self.rhythm.timing));
                 if self.merge(at, boot, frame.arrive(sender), Some(sender.id), Favour::None, now) {
-                    self.places[place as usize].due = now + due_in.into();
+                    self.places[place as usize].due = due;
                     self.hear_of(place as usize, sender, Some(age_ms), now);
                     let is_theirs = twin < self.rank && bands != MirroredBands::Unknown;
                     has_lost_a_child |= is_theirs && self.callers[at].leave(now);
                 }
                 self.places[place as usize].wants.hear_mirror(bands, now);
                 if due_in != Span::default() {
-                    self.places[place as usize].due = self.places[place as usize].due.max(now + due_in.into());
+                    self.places[place as usize].due = self.places[place as usize].due.max(due);
                 }
                 self.places[place as usize].carrier = Some(sender.id);
-                self.places[place as usize].uncalled_due = now + due_in.into();
+                self.places[place as usize].uncalled_due = due;
                 self.arm(callers, now);
             }
         }
@@ -175,7 +175,7 @@ impl Host {
             self.mirror_from = self.mirror_from.max(post.now() + TICK);
             self.courses.clear();
         }
-        let (now, mut is_telling) = (post.now(), std::mem::take(&mut self.has_told));
+        let (now, lease, mut is_telling) = (post.now(), self.lease(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);
         let mut terms = self.is_used(now).then(|| self.rhythm.terms(now));
         let mut living = self.take_the_living(now);
@@ -207,14 +207,14 @@ impl Host {
                         place: place as u32,
                         host,
                         boot: heard.boot,
-                        frame: Dated::new(&heard.frame, twin, post)?,
+                        frame: Dated::new(&heard.frame, lease, twin, post)?,
                         due_in: (self.promised(place) - now).into(),
                         bands,
                     })
                 };
                 let frames = batch.iter().zip(wants.iter().cloned()).filter_map(mirrored).collect();
                 let relayed = |it: &Heard| {
-                    Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, twin, post)? })
+                    Some(Relayed { host: it.host, boot: it.boot, frame: Dated::new(&it.frame, lease, twin, post)? })
                 };
                 let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
                 let (unheard, echoed_by) = (unheard.clone(), self.echoed_by);

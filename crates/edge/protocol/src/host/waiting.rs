@@ -38,7 +38,7 @@ impl Host {
     }
 
     /// A note of this child has come, or a twin has mirrored a new frame of it.
-    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, age_ms: Option<u16>, now: Instant) {
+    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, age_ms: Option<u32>, now: Instant) {
         let (place, transit) = (&mut self.places[place], now - sender.sent);
         match age_ms.map(|millis| transit + Duration::from_millis(millis.into())) {
             _ if transit >= SLOWEST_NOTE => {}

@@ -167,7 +167,7 @@ impl Child {
 
     fn write(&mut self, rank: usize, frame: &Arc<Frame>, kind: Kind, post: &mut impl Post) {
         let (now, host) = (post.now(), self.hosts[rank]);
-        let frame = Dated::new(frame, host, post);
+        let frame = Dated::new(frame, self.timing.lease(), host, post);
         // An echo would be taken to mean that the host has the frame.
         let kind = if frame.is_some() { kind } else { Kind::Reply };
         let (is_chosen, due_in) =

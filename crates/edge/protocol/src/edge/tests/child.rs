@@ -363,7 +363,7 @@ fn a_retiring_child_sends_only_while_it_is_called() {
 }
 
 /// Has the first host say this, as if sent a second ago. Gives the oldest reading of the answer, if it would be held.
-fn hear_from_the_first(rig: &mut Rig, boot: u64, id: u64, age_ms: u16) -> Option<Instant> {
+fn hear_from_the_first(rig: &mut Rig, boot: u64, id: u64, age_ms: u32) -> Option<Instant> {
     let sender = Sender { id: NodeId(0), is_gateway: false, boot, sent: rig.wire.now - SECOND };
     let answer = Some(Dated { age_ms, frame: Arc::new(Frame::empty(id, Instant::NEVER)) });
     let heard = rig.child.hear(sender, Note::new(CHANNEL, Header::Down(Down::default()), answer), &rig.wire);
