@@ -1,6 +1,7 @@
 //! One site's share of one scope.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -115,6 +116,8 @@ pub struct Input {
     pub is_timed: bool,
     /// Whether it is the present row of a schedule, whatever the equipment offers.
     pub is_scheduled: bool,
+    /// No setpoint rests on a reading of it that is older than this, in whole seconds. With none, that is the lease.
+    pub fresh: Option<Duration>,
 }
 
 impl Input {
@@ -125,9 +128,9 @@ impl Input {
 }
 
 /// Three flags share the lane's byte. That is full, so the name of a schedule has a mark before it. Any other name that the
-/// equipment has for it follows a mark too.
+/// equipment has for it follows a mark too. Last come the seconds of `fresh`, or zero.
 #[derive(Serialize, Deserialize)]
-struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
+struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8, u32);
 
 const TIMED: u8 = 1 << 7;
 const OPTIONAL: u8 = 1 << 5;
@@ -136,16 +139,16 @@ const KNOWN_AS: char = '=';
 
 impl From<Input> for StoredInput {
     fn from(input: Input) -> StoredInput {
-        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled } = input;
+        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled, fresh } = input;
         let name = known_as.map_or(name.clone(), |other| format!("{name}{KNOWN_AS}{other}").into());
         let flags = (TIMED * u8::from(is_timed)) | (OPTIONAL * u8::from(is_optional));
         let name = if is_scheduled { format!("{SCHEDULED}{name}").into() } else { name };
-        StoredInput(device, name, columns, lane | flags)
+        StoredInput(device, name, columns, lane | flags, fresh.map_or(0, |it| it.as_secs() as u32))
     }
 }
 
 impl From<StoredInput> for Input {
-    fn from(StoredInput(device, name, columns, byte): StoredInput) -> Input {
+    fn from(StoredInput(device, name, columns, byte, fresh_s): StoredInput) -> Input {
         let (name, known_as) =
             name.split_once(KNOWN_AS).map_or((name.clone(), None), |(own, other)| (own.into(), Some(other.into())));
         Input {
@@ -157,6 +160,7 @@ impl From<StoredInput> for Input {
             lane: byte & !(TIMED | OPTIONAL),
             is_optional: byte & OPTIONAL != 0,
             is_timed: byte & TIMED != 0,
+            fresh: (fresh_s > 0).then(|| Duration::from_secs(fresh_s.into())),
         }
     }
 }

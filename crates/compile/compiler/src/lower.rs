@@ -91,12 +91,13 @@ impl<'a> Lowering<'a> {
             position: node as u32,
             gateways,
         };
+        let timing = self.ground.skeleton.program.timing;
         // A child comes after its parent.
         let mut parts = vec![Part::default(); nodes.controllers];
         for node in (0..nodes.controllers).rev() {
             let Draft { depth, mut circuit, .. } = std::mem::take(&mut drafts[node]);
             let parent = (node > 0).then(|| neighbour(tree.parents[node], 0));
-            let mut part = Part { position: node as u32, depth, parent, ..Part::default() };
+            let mut part = Part { timing, position: node as u32, depth, parent, ..Part::default() };
             for (&child, ends) in children[node].iter().zip(&mut circuit.children) {
                 if let Some(below) = parts.get(child) {
                     let beyond: u32 = below.children.iter().map(|it| it.gateways).sum();
@@ -197,6 +198,7 @@ impl<'a> Lowering<'a> {
             is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },
             is_timed: self.ground.is_timed(cell),
             is_scheduled: self.ground.relation(cell).role == Role::Schedule,
+            fresh: self.ground.relation(cell).fresh,
         }
     }
 

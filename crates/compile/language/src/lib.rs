@@ -22,12 +22,13 @@ mod unfolding;
 mod vocabulary;
 
 pub use bounding::OwnBounds;
-pub use diagnostic::words::{closest, counted};
+pub use diagnostic::words::{closest, counted, length_of_time};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
 pub use grid::{
     Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice, conventions,
 };
 pub use poletop_number::{Bounds, Fault, Number};
+pub use poletop_plan::Timing;
 pub use poletop_plan::overrides::Stop;
 pub use poletop_plan::vocabulary::{FEEDER, LIMIT};
 pub use program::*;

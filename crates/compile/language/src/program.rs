@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use poletop_number::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, Diagnostics, Number, Source, Span, Stop};
+use crate::{Bounds, Diagnostics, Number, Source, Span, Stop, Timing};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
@@ -36,6 +37,8 @@ pub struct Program {
     pub named_ids: Vec<NamedId>,
     /// The static view that says which feeder each row of one table is on now.
     pub topology: Option<RelationId>,
+    /// From its `lease` and its `pace`.
+    pub timing: Timing,
     pub warnings: Diagnostics,
     /// Why it is refused if it is new. One that is in force already goes on running.
     pub hazards: Diagnostics,
@@ -61,7 +64,7 @@ pub type VariableId = usize;
 impl Program {
     pub(crate) fn empty(source: Arc<Source>) -> Program {
         let (relations, rules, strata, named_ids, warnings, hazards) = Default::default();
-        Program { source, relations, rules, strata, named_ids, topology: None, warnings, hazards }
+        Program { source, relations, rules, strata, named_ids, topology: None, timing: Timing::USUAL, warnings, hazards }
     }
 
     /// For a program that is not in force yet.
@@ -167,6 +170,8 @@ pub struct Relation {
     pub stands: bool,
     /// For a leased output other than `limit`.
     pub stop: Stop,
+    /// For an input that is declared `fresh`: the greatest age of a reading on which a setpoint may rest. Otherwise that is the lease.
+    pub fresh: Option<Duration>,
     /// Only on the views of running totals that the compiler adds for itself: how a key is compared with a threshold.
     pub running: Option<Compare>,
     /// The declaration, or the head of the first rule.

@@ -275,6 +275,7 @@ impl FieldGateway {
                     is_optional: false,
                     is_timed: false,
                     is_scheduled,
+                    fresh: None,
                     known_as: None,
                 })
                 .map(|values| values[0])

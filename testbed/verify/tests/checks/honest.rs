@@ -157,6 +157,7 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
         is_optional: false,
         is_timed: false,
         is_scheduled: false,
+        fresh: None,
         known_as: None,
     }
 }

@@ -53,6 +53,7 @@ fn input(old: old::Input) -> Input {
         lane: 0,
         is_optional: false,
         is_timed: false,
+        fresh: None,
     }
 }
 

@@ -29,6 +29,7 @@ mod states;
 mod stops;
 mod strata;
 mod sweeps;
+mod time;
 mod timers;
 mod topology;
 mod types;
@@ -76,6 +77,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     checker.declare();
     checker.declare_aliases();
     checker.check_stops();
+    checker.check_times();
     checker.check_homes();
     checker.declare_commands();
     checker.check_heads();

@@ -91,6 +91,7 @@ impl<'a> Reader<'a, '_> {
             Statement::Declaration(declaration) => self.tree.declarations.push(declaration),
             Statement::Rule(rule) => self.tree.rules.push(rule),
             Statement::Use(path) => self.tree.uses.push(path),
+            Statement::Time(time) => self.tree.times.push(time),
         }
     }
 

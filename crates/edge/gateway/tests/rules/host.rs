@@ -57,6 +57,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         is_optional: false,
         is_timed: false,
         is_scheduled: false,
+        fresh: None,
         known_as: None,
     }
 }
