@@ -3,6 +3,7 @@
 //! The plant's record is the truth. Traces are claims: they say which cut was behind a setpoint, and count
 //! only once the cut's readings are found in the plant's record and the reference gives that setpoint on them.
 
+mod ages;
 mod checks;
 mod cuts;
 mod grants;
@@ -23,9 +24,9 @@ use poletop_plan::Revision;
 use poletop_record::{Record, Time};
 use rayon::prelude::*;
 
-pub use checks::MAX_AGE;
+pub use ages::{Age, SURELY_FRESH};
 use checks::bystanders::Bystanders;
-pub use checks::convergence::{SURELY_FRESH, saved_as};
+pub use checks::convergence::saved_as;
 use checks::in_force::Changes;
 pub use checks::in_force::InForce;
 use checks::reversal::Reversals;
@@ -73,8 +74,7 @@ pub fn overrides_at(record: &Record, at: Time, revision: Revision) -> Vec<poleto
 
 /// All that can be told of each device's writes without running the program. Nothing here is sampled.
 fn check_devices(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
-    let (grants, probe, reversals) =
-        (Grants::new(cuts), probe::Probe::new(record, &cuts.overrides), Reversals::new(cuts, effort));
+    let (grants, probe, reversals) = (Grants::new(cuts), probe::Probe::new(cuts), Reversals::new(cuts, effort));
     let sure = checks::repeats::Sure::new(record);
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
@@ -99,7 +99,7 @@ fn check_devices(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let (lulls, changes) = (convergence::Lulls::new(cuts), Changes::new(cuts));
     let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(cuts));
-    let bystanders = Bystanders::new(record, revisions::affordable_runs(record, effort));
+    let bystanders = Bystanders::new(cuts, revisions::affordable_runs(record, effort));
     let needed = |revision| lulls.may_come_under(revision) || bystanders.needs(revision);
     let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {
         let mut tallies = Tallies::default();

@@ -9,7 +9,7 @@ use poletop_record::{Record, Sample, Saved, Series, Time};
 use poletop_reference::Reference;
 use rayon::prelude::*;
 
-use crate::checks::MAX_AGE;
+use crate::ages::Age;
 use crate::starts::{Part, Reading};
 use crate::tally::{Finding, Tallies};
 
@@ -56,7 +56,7 @@ impl Prepared<'_> {
         let mut readings = Readings::default();
         for input in &self.inputs {
             for (device, series) in &input.devices {
-                if let Some(sample) = series.latest(at).filter(|sample| at - sample.at < MAX_AGE) {
+                if let Some(sample) = series.latest(at).filter(|sample| at - sample.at < input.age.fresh) {
                     input.add(&mut readings, device, &sample);
                 }
             }
@@ -70,6 +70,7 @@ pub struct Binding<'a> {
     pub name: &'a str,
     pub is_optional: bool,
     pub is_a_state: bool,
+    pub age: Age,
     /// Where the plant has each of the program's value columns. `None` if it lacks one, and so never reports.
     columns: Option<Vec<usize>>,
     pub devices: Vec<(&'a Arc<str>, &'a Series)>,
@@ -159,6 +160,7 @@ pub fn prepare<T>(
             name: &input.name,
             is_optional: input.kind == Kind::Input { optional: true },
             is_a_state: input.is_state(),
+            age: Age::of(&program, input),
             columns,
             devices,
         })

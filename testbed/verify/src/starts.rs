@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use poletop_language::Number;
 use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
@@ -10,6 +11,7 @@ use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
 use rustc_hash::FxHashMap;
 
+use crate::ages::Ages;
 use crate::cuts::{Gap, Known, Lanes, Origin};
 
 pub struct Start<'a> {
@@ -29,6 +31,9 @@ pub struct Part<'a> {
     pub revision: Revision,
     /// Each with the plant's record of it.
     pub inputs: Vec<(Input, Option<&'a Series>)>,
+    /// What its revision's program allows the readings of each input, and its setpoints.
+    pub fresh: Vec<Duration>,
+    pub lease: Duration,
     pub outputs: Vec<Output>,
     pub servings: Vec<Serving>,
 }
@@ -46,6 +51,18 @@ pub struct Serving {
     /// Each output's index in the duty, ascending, with its version and command.
     pub outputs: Arc<[(u32, u64, Command)]>,
     pub origin: Known<Origin>,
+}
+
+impl Serving {
+    /// When the lease of this duty's program began for it. That is no later than when it was obeyed.
+    pub fn dated(&self, duty: &Part) -> Time {
+        self.expires - duty.lease
+    }
+
+    /// Whether it was to last for longer than that lease.
+    pub fn outlasts(&self, duty: &Part) -> bool {
+        self.dated(duty) > self.at
+    }
 }
 
 /// A large run has a hundred million, so what one rests on stays encoded until it is [opened](Start::open).
@@ -119,7 +136,7 @@ impl<'a> Start<'a> {
     }
 
     /// Only controllers have a `name`. A trace of no known part is dropped, and whatever rests on it is then found false.
-    pub fn read(record: &'a Record, traces: &'a Traces, name: Option<&'a str>) -> Self {
+    pub fn read(record: &'a Record, ages: &Ages, traces: &'a Traces, name: Option<&'a str>) -> Self {
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
         let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers, traces };
         let (mut numbers, mut served_at) = (FxHashMap::default(), traces.served_at.iter().copied());
@@ -127,9 +144,11 @@ impl<'a> Start<'a> {
             match trace {
                 Trace::Started { part, plan, revision, inputs, outputs } => {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
+                    let fresh = inputs.iter().map(|input| ages.fresh(revision, &input.name)).collect();
                     let inputs = inputs.into_iter().map(|input| (series(&input), input)).map(|(a, b)| (b, a)).collect();
                     numbers.insert(part, start.parts.len());
-                    start.parts.push(Part { node: start.node, plan, revision, inputs, outputs, servings: Vec::new() });
+                    let (node, lease, servings) = (start.node, ages.lease(revision), Vec::new());
+                    start.parts.push(Part { node, plan, revision, inputs, fresh, lease, outputs, servings });
                 }
                 Trace::Read { part, choice, .. } | Trace::Chose { part, choice, .. } => {
                     let Some(&part) = numbers.get(&part) else { continue };

@@ -64,7 +64,17 @@ pub type VariableId = usize;
 impl Program {
     pub(crate) fn empty(source: Arc<Source>) -> Program {
         let (relations, rules, strata, named_ids, warnings, hazards) = Default::default();
-        Program { source, relations, rules, strata, named_ids, topology: None, timing: Timing::USUAL, warnings, hazards }
+        Program {
+            source,
+            relations,
+            rules,
+            strata,
+            named_ids,
+            topology: None,
+            timing: Timing::USUAL,
+            warnings,
+            hazards,
+        }
     }
 
     /// For a program that is not in force yet.

@@ -75,7 +75,8 @@ fn reports_count_lines_and_characters_from_one() {
 
 #[test]
 fn times_are_declared_in_any_unit_and_take_no_name_away() {
-    let text = "lease 1.5 min. pace 500 ms. input fresh(controller; pace: number) fresh 1 h. lease(C) if fresh(C, _). pace.";
+    let text =
+        "lease 1.5 min. pace 500 ms. input fresh(controller; pace: number) fresh 1 h. lease(C) if fresh(C, _). pace.";
     let program = check("test.rules", text).unwrap();
     assert_eq!([program.timing.promised_age(), program.timing.pace()].map(|it| it.as_millis()), [90_000, 500]);
     assert_eq!(program.relations[1].fresh.map(|it| it.as_secs()), Some(3_600));

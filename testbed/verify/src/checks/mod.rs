@@ -1,7 +1,5 @@
 //! One file for each check. Each begins with its promise, and with what it counts as a case.
 
-use std::time::Duration;
-
 pub mod bystanders;
 pub mod commands;
 pub mod convergence;
@@ -19,6 +17,3 @@ pub mod repeats;
 pub mod reversal;
 pub mod schedules;
 pub mod stale;
-
-/// The oldest that a reading may be. Taken from the promise, and not from the controller's own limits.
-pub const MAX_AGE: Duration = Duration::from_secs(2);

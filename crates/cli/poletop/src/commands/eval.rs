@@ -10,9 +10,6 @@ use poletop_language::{Grid, Model, Program, Readings};
 use poletop_record::{Answer, Record, Time};
 use poletop_reference::Reference;
 
-/// A running system counts a reading as missing by the time that it is this old.
-const OLDEST_READING: Duration = Duration::from_secs(2);
-
 #[derive(clap::Args)]
 pub struct Eval {
     /// The program, a `.rules` file [default with --record: the one that was saved at that time]
@@ -92,7 +89,8 @@ fn recorded_readings(program: &Program, record: &Record, at: Time) -> Readings {
             continue;
         };
         let latest = recorded.devices.iter().filter_map(|(device, series)| {
-            let sample = series.latest(at).filter(|sample| at - sample.at < OLDEST_READING)?;
+            let sample =
+                series.latest(at).filter(|sample| at - sample.at < poletop_verify::Age::of(program, input).fresh)?;
             Some((device.clone(), columns.iter().filter_map(|&column| sample.values.get(column).copied()).collect()))
         });
         readings.inputs.insert(input.name.clone(), latest.collect());

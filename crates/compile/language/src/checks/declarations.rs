@@ -85,7 +85,15 @@ impl<'a> Checker<'a> {
         let (mut kind, mut role) = (declaration.kind, declaration.role);
         for &(clause, span) in &declaration.clauses {
             let problem = match (clause, &mut kind) {
-                (Clause::At(_) | Clause::As(_) | Clause::Everywhere | Clause::Stop(_) | Clause::Fresh(_) | Clause::Topology, _) => {
+                (
+                    Clause::At(_)
+                    | Clause::As(_)
+                    | Clause::Everywhere
+                    | Clause::Stop(_)
+                    | Clause::Fresh(_)
+                    | Clause::Topology,
+                    _,
+                ) => {
                     continue;
                 }
                 (Clause::Optional, Kind::Input { optional: optional @ false }) => {

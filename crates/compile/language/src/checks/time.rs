@@ -54,8 +54,10 @@ impl Checker<'_> {
         let (shortest, longest) = Timing::LEASES.into_inner();
         let help = match lease < shortest {
             true => "a setpoint is renewed within its lease, which must leave time for a lost packet and a failover",
-            false => "a gateway that is cut off keeps its setpoint, and misses a stop, for a whole lease; \
-                      for a meter that seldom reports, declare its input `fresh 2 h`",
+            false => {
+                "a gateway that is cut off keeps its setpoint, and misses a stop, for a whole lease; \
+                      for a meter that seldom reports, declare its input `fresh 2 h`"
+            }
         };
         let title = format!("a lease is from {} to {}", written(shortest), written(longest));
         self.refuse(|c| c.error(title, span, "").help(help));

@@ -9,8 +9,10 @@ use super::token::{STOP, Spanned, Token};
 use crate::diagnostic::words::{closest, joined};
 use crate::{Diagnostic, Source, Span};
 
-const STATEMENT_KEYWORDS: [&str; 14] =
-    ["table", "fact", "input", "output", "view", "failsafe", "state", "schedule", "alarm", "rate", "next", "use", "lease", "pace"];
+const STATEMENT_KEYWORDS: [&str; 14] = [
+    "table", "fact", "input", "output", "view", "failsafe", "state", "schedule", "alarm", "rate", "next", "use",
+    "lease", "pace",
+];
 
 pub fn missing_stop(source: &Arc<Source>, statement: &[Spanned]) -> Diagnostic {
     let end = Span::point(statement.last().map_or(0, |(_, span)| span.end));

@@ -5,7 +5,8 @@ use chumsky::prelude::*;
 
 use super::token::{Spanned, Token};
 use super::tree::{
-    Atom, Clause, Column, Condition, Declaration, Expr, Form, Lasting, Length, Name, Rule, Signed, Statement, TimeStatement, Verb,
+    Atom, Clause, Column, Condition, Declaration, Expr, Form, Lasting, Length, Name, Rule, Signed, Statement,
+    TimeStatement, Verb,
 };
 use crate::{Binary, Compare, Kind, Role, Span, Take};
 
