@@ -53,6 +53,7 @@ pub struct FieldGateway {
     is_killed: bool,
     read_back: bool,
     wrong_bands: Option<poletop_scenario::WrongBands>,
+    keepalive: Option<std::time::Duration>,
     drift_ppm: f64,
     random: Random,
     process: Option<Box<Process>>,
@@ -106,6 +107,7 @@ impl FieldGateway {
             rival: None,
             is_killed,
             read_back: scenario.devices.read_back,
+            keepalive: scenario.gateways.keepalive,
             drift_ppm,
             random,
             process,
@@ -129,8 +131,10 @@ impl FieldGateway {
         config.trace &= keeps_record;
         self.commands.keeps_record = keeps_record;
         self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
-        let (mut gateway, read_back) =
-            (Gateway::new(self.clock.at(now), config, Saved::clone(&self.disk)), self.read_back);
+        let (mut gateway, read_back) = (
+            Gateway::new(self.clock.at(now), config, Saved::clone(&self.disk)).with_keepalive(self.keepalive),
+            self.read_back,
+        );
         gateway.set_write_only(move |_, _| !read_back);
         if let Some(kind) = self.wrong_bands {
             gateway.distort_bands(crate::wrong_bands::distortion(kind));

@@ -157,6 +157,7 @@ fn links(fields: &mut Fields) -> ConditionsChange {
         reorder: fields.share("reorder"),
         burst: fields.number("burst", 1.0..=10_000.0),
         pole_kbit_s: fields.number("pole_kbit_s", 0.1..=f64::INFINITY),
+        mtu: fields.number("mtu", 68.0..=65_535.0),
     }
 }
 
@@ -164,6 +165,8 @@ fn gateways(fields: &mut Fields) -> GatewayLinks {
     GatewayLinks {
         is_wired: fields.flag("wired").unwrap_or(false),
         has_one_radio: fields.flag("one_radio").unwrap_or(false),
+        nat: fields.seconds("nat_s"),
+        keepalive: fields.number("keepalive_s", 0.0..=255.0).map(|seconds| Duration::from_secs(seconds as u64)),
         weak: section(fields, "weak", |weak| {
             weak.require(&["share"]);
             weak.share("share").zip(Some(links(weak)))

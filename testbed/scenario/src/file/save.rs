@@ -84,12 +84,14 @@ impl Fields {
     }
 
     fn of_links(
-        Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }: Conditions,
+        Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s, mtu }: Conditions,
     ) -> Fields {
-        Fields::default().links([delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some), pole_kbit_s)
+        Fields::default().links([delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some), pole_kbit_s, mtu)
     }
 
-    fn of_gateways(GatewayLinks { is_wired, has_one_radio, weak, dark, stalls, until }: GatewayLinks) -> Fields {
+    fn of_gateways(
+        GatewayLinks { is_wired, has_one_radio, nat, keepalive, weak, dark, stalls, until }: GatewayLinks,
+    ) -> Fields {
         let spells = |Spells { every, shortest, longest }| {
             let fields = Fields::default().with("every_s", seconds(every));
             fields.with("shortest_s", seconds(shortest)).with("longest_s", seconds(longest)).0
@@ -97,6 +99,8 @@ impl Fields {
         Fields::default()
             .maybe("wired", is_wired.then_some(true))
             .maybe("one_radio", has_one_radio.then_some(true))
+            .maybe("nat_s", nat.map(seconds))
+            .maybe("keepalive_s", keepalive.map(seconds))
             .maybe("weak", weak.map(|(share, change)| Fields::default().with("share", share).change(change).0))
             .maybe("dark", dark.map(spells))
             .maybe("stalls", stalls.map(spells))
@@ -104,16 +108,16 @@ impl Fields {
     }
 
     fn change(self, change: ConditionsChange) -> Fields {
-        let ConditionsChange { delay_ms, extra_delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s } =
+        let ConditionsChange { delay_ms, extra_delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s, mtu } =
             change;
-        self.links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
+        self.links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s, mtu)
             .maybe("extra_delay_ms", extra_delay_ms)
     }
 
-    fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>) -> Fields {
+    fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>, mtu: Option<f64>) -> Fields {
         let keys = ["delay_ms", "jitter_ms", "loss", "duplicate", "reorder", "burst"];
         let fields = keys.into_iter().zip(values).fold(self, |fields, (key, value)| fields.maybe(key, value));
-        fields.maybe("pole_kbit_s", pole_kbit_s)
+        fields.maybe("pole_kbit_s", pole_kbit_s).maybe("mtu", mtu)
     }
 
     fn fact(self, relation: &str, row: &NamedRow) -> Fields {

@@ -955,3 +955,47 @@ fn a_node_that_has_just_started_on_slow_links_keeps_its_second_copies_in_a_queue
     };
     assert_eq!([50, 250].map(queue_on_links_of), [Queue::Long, Queue::Short]);
 }
+
+/// `a` is a calm gateway and `b` its standby, for ten minutes. The datagrams of `a` for which `is_lost` says so are lost. Gives the
+/// bytes a second on the link, with IP and UDP, and the longest that each went without hearing the other.
+fn keeping_in_touch(keepalive: Duration, mut is_lost: impl FnMut() -> bool) -> (f64, [Duration; 2]) {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    say(&mut a, [1]);
+    exchange(&mut a, &mut b);
+    let (terms, mut bytes, mut silences) = (InTouch { keepalive, unheard: LONGEST_UNHEARD }, 0, [Duration::ZERO; 2]);
+    a.send(B, terms.message());
+    exchange(&mut a, &mut b);
+    for now in (1..6_000).map(|tenths| Instant(tenths * 100_000)) {
+        [&mut a, &mut b].into_iter().for_each(|end| end.set_time(now, now));
+        if now.0 % 500_000 == 0 {
+            b.upkeep();
+        }
+        silences = [silences[0].max(now - a.heard(B).unwrap()), silences[1].max(now - b.heard(A).unwrap())];
+        a.keep_in_touch(B, terms);
+        while let Some(event) = a.poll_event() {
+            if matches!(event, Event::Message(_, Message::Wanted(_))) {
+                a.send(B, terms.message());
+            }
+        }
+        let (from_a, from_b) = (datagrams(&mut a), datagrams(&mut b));
+        bytes += from_a.iter().chain(&from_b).map(|datagram| datagram.len() + 28).sum::<usize>();
+        deliver(&mut b, from_a.iter().filter(|_| !is_lost()));
+        deliver(&mut a, &from_b);
+    }
+    (bytes as f64 / 600.0, silences)
+}
+
+#[test]
+fn a_standby_costs_a_gateway_under_three_bytes_a_second_and_one_with_no_nat() {
+    let (cost, [unheard, silent]) = keeping_in_touch(KEEPALIVE, || false);
+    assert!(cost < 2.7 && silent < KEEPALIVE + TICK && unheard < LONGEST_UNHEARD + KEEPALIVE, "{cost} B/s");
+    let (cost, silences) = keeping_in_touch(Duration::ZERO, || false);
+    assert!(cost < 1.1 && silences.iter().all(|&it| it < LONGEST_UNHEARD + TICK * 2), "{cost} B/s, {silences:?}");
+}
+
+#[test]
+fn a_lost_keepalive_is_made_good_before_a_nat_forgets_though_the_next_try_is_lost_too() {
+    let mut losses = [true, true, false].into_iter().cycle();
+    let (_, [_, silent]) = keeping_in_touch(KEEPALIVE, || losses.next().unwrap());
+    assert!(silent < Duration::from_secs(30), "{silent:?}");
+}
