@@ -14,7 +14,7 @@ use crate::kept::Drops;
 use crate::manifest::{AttachedManifest, SealedManifest};
 use crate::{
     Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
-    SealedSlice, Shape, Signatures, SiteId, Slice, Timing, Word, deflate, earlier,
+    SealedSlice, Shape, SharesName, Signatures, SiteId, Slice, Timing, TreeName, Word, deflate, earlier,
 };
 
 /// Of an assignment with no hosts and no devices, with its proof.
@@ -72,6 +72,10 @@ pub struct Duty {
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
     pub timing: Timing,
+    /// These three are as in a [`Part`].
+    pub tree: TreeName,
+    pub lanes: u64,
+    pub shares: SharesName,
     /// The leaf's number in the tree.
     pub position: u32,
     /// How many edges it is from the root.
@@ -105,6 +109,9 @@ impl Part {
             plan: self.plan,
             revision: self.revision,
             timing: self.timing,
+            tree: self.tree,
+            lanes: self.lanes,
+            shares: leaf.shares,
             position: leaf.position,
             depth: self.depth.saturating_add(1),
             inputs: leaf.inputs.clone(),

@@ -40,8 +40,16 @@ impl fmt::Display for Revision {
     }
 }
 
-/// A hash of one scope's whole plan and the revision that brought it. Frames carry it, and nothing else keeps two plans
-/// apart, so it is too long for any two to share by chance.
+/// A hash of the shape of one scope's tree: its sites, its gateways and its timing. Plans that have the same share their edges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TreeName(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A hash of all that decides what one node sends up, in its own circuit and in all below. Its frame is good under every plan
+/// that expects the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SharesName(#[serde(with = "postcard::fixint::le")] pub u64);
+
+/// A hash of one scope's whole plan and the revision that brought it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PlanName(#[serde(with = "postcard::fixint::le")] pub u64);
 

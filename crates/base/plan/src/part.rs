@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, TimedAtom, Timing, Word};
+use crate::{
+    Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SharesName, SiteId, TimedAtom, Timing, TreeName, Word,
+};
 
 /// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
 ///
@@ -30,7 +32,11 @@ pub struct Part {
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
     pub timing: Timing,
-    /// This node's number in the tree. With `plan` it names the channel to the parent.
+    pub tree: TreeName,
+    /// Two plans of one tree that have the same take each reading by the same way, so that their answers can be ordered.
+    pub lanes: u64,
+    pub shares: SharesName,
+    /// This node's number in the tree. With `tree` it names the channel to the parent.
     pub position: u32,
     /// How many edges it is from the root.
     pub depth: Lane,
@@ -54,6 +60,14 @@ impl Part {
         self.gateways.iter().flat_map(|leaf| leaf.outputs.iter())
     }
 
+    /// What it expects from the child or gateway at this place. The children come first.
+    pub fn shares_below(&self, place: usize) -> SharesName {
+        match place.checked_sub(self.children.len()) {
+            None => self.children[place].shares,
+            Some(gateway) => self.gateways[gateway].shares,
+        }
+    }
+
     /// About the most memory that waking it takes, before it has computed anything.
     pub fn bytes_to_run(&self) -> usize {
         self.circuit.bytes_to_run()
@@ -61,6 +75,12 @@ impl Part {
 }
 
 impl Circuit {
+    /// How many cells the pass up has. Its steps are the last of them.
+    pub fn cells_up(&self) -> usize {
+        let from_children: usize = self.children.iter().map(|child| child.up.len()).sum();
+        self.optional.len() + self.constants.len() + from_children + self.up.len()
+    }
+
     /// About the most memory that running it takes, before it has computed anything.
     pub fn bytes_to_run(&self) -> usize {
         let Circuit { constants, children, up, from_parent, down, .. } = self;
@@ -83,6 +103,8 @@ pub struct Neighbour {
     pub position: u32,
     /// For a child, how many gateways are below it. A frame that lacks the child lacks that many.
     pub gateways: u32,
+    /// For a child.
+    pub shares: SharesName,
 }
 
 /// A gateway's node of the tree. The gateway is sent it as a [`Duty`](crate::Duty).
@@ -97,6 +119,16 @@ pub struct Leaf {
     /// Its circuit is this one of [`Part::shapes`], with these constants.
     pub shape: u32,
     pub constants: Arc<[Word]>,
+    pub shares: SharesName,
+}
+
+impl SharesName {
+    /// That of a gateway's bare readings. The declarations of its states are in it, since they say what those rows mean.
+    pub fn of_readings(inputs: &[Input], outputs: &[Output]) -> SharesName {
+        let states = Vec::from_iter(outputs.iter().filter(|it| matches!(it.kind, OutputKind::State(_))));
+        let text = postcard::to_stdvec(&(inputs, states)).expect("a duty always encodes");
+        SharesName(crate::hash_tree::short(blake3::derive_key("poletop 1 readings", &text)))
+    }
 }
 
 /// One reading of one of a gateway's devices.

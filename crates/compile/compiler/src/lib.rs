@@ -32,6 +32,7 @@ mod limits;
 mod lists;
 mod localize;
 mod lower;
+mod naming;
 mod place;
 mod planner;
 mod ranks;

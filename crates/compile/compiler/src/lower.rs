@@ -6,7 +6,7 @@ use poletop_engine::Evaluator;
 use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role, Take};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Repeats, Shape,
-    StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, View,
+    SharesName, StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, TreeName, View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -15,6 +15,7 @@ use crate::atoms::Digests;
 use crate::ground::Ground;
 use crate::leaves::{Nodes, Shapes};
 use crate::localize::{Local, Task};
+use crate::naming::Naming;
 use crate::place::{Crossing, Way};
 use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
@@ -36,6 +37,7 @@ pub struct Lowering<'a> {
     /// For each output that is declared `hold`.
     repeats: Vec<Option<Repeats>>,
     shapes: Shapes,
+    naming: Naming,
 }
 
 /// One node, be it a controller's or a gateway's.
@@ -71,6 +73,7 @@ impl<'a> Lowering<'a> {
             states,
             repeats,
             shapes: Shapes::default(),
+            naming: Naming::new(ground),
         }
     }
 
@@ -86,29 +89,34 @@ impl<'a> Lowering<'a> {
         bound_rows(&mut drafts, &children);
         lanes::assign(&mut drafts, &children);
 
-        let neighbour = |node: Position, gateways| Neighbour {
+        let neighbour = |node: Position, gateways, shares| Neighbour {
             site: tree.site_id(node, self.site_list),
             position: node as u32,
             gateways,
+            shares,
         };
         let timing = self.ground.skeleton.program.timing;
+        let wanted = scope.last_wanted();
+        let known_by =
+            TreeName(hash(&(&self.names[self.ground.family(wanted).relation], self.ground.show_key(wanted))));
         // A child comes after its parent.
         let mut parts = vec![Part::default(); nodes.controllers];
         for node in (0..nodes.controllers).rev() {
             let Draft { depth, mut circuit, .. } = std::mem::take(&mut drafts[node]);
-            let parent = (node > 0).then(|| neighbour(tree.parents[node], 0));
-            let mut part = Part { timing, position: node as u32, depth, parent, ..Part::default() };
+            let parent = (node > 0).then(|| neighbour(tree.parents[node], 0, SharesName::default()));
+            let mut part = Part { timing, tree: known_by, position: node as u32, depth, parent, ..Part::default() };
             for (&child, ends) in children[node].iter().zip(&mut circuit.children) {
                 if let Some(below) = parts.get(child) {
                     let beyond: u32 = below.children.iter().map(|it| it.gateways).sum();
-                    part.children.push(neighbour(child, beyond + below.gateways.len() as u32));
+                    part.children.push(neighbour(child, beyond + below.gateways.len() as u32, below.shares));
                     ends.silent = Evaluator::new(below.circuit.clone()).rows_up();
                 } else {
                     let name = nodes.gateways[child - nodes.controllers].clone();
                     self.add_leaf(&mut part, (name, child), std::mem::take(&mut drafts[child]), ends);
                 }
             }
-            parts[node] = Part { circuit: Arc::new(circuit), ..part };
+            part.circuit = Arc::new(circuit);
+            parts[node] = Part { shares: self.naming.of_part(&part), ..part };
         }
         parts
     }
@@ -118,6 +126,7 @@ impl<'a> Lowering<'a> {
         let circuit = Arc::new(draft.circuit);
         ends.silent = Evaluator::new(circuit.clone()).rows_up();
         ends.limits = limits::of_frames(&circuit).into();
+        let shares = self.naming.of_gateway(&circuit, SharesName::of_readings(&draft.inputs, &draft.outputs));
         let (shape, constants) = match (Arc::unwrap_or_clone(circuit), draft.fallback) {
             (circuit, Some(fallback)) => Shape::of_both(circuit, fallback),
             (circuit, None) => Shape::of(circuit),
@@ -127,7 +136,15 @@ impl<'a> Lowering<'a> {
             part.shapes.len() - 1
         });
         let (inputs, outputs, constants) = (draft.inputs.into(), draft.outputs.into(), constants.into());
-        part.gateways.push(Leaf { name, position: position as u32, inputs, outputs, shape: place as u32, constants });
+        part.gateways.push(Leaf {
+            name,
+            position: position as u32,
+            inputs,
+            outputs,
+            shape: place as u32,
+            constants,
+            shares,
+        });
     }
 
     fn draft(&self, scope: &Scope, atoms: &Digests, local: &Local, children: &[&Local]) -> Draft {

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{Contact, DroppedByGateway, Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
+use poletop_plan::{Contact, DroppedByGateway, Label, NodeId, Part, PlanName, Revision, SiteId, Slice, TreeName};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::site_list::{DEPOTS, Site, SiteList};
 use crate::tree::{Position, Tree};
-use crate::{Options, leaves, standbys};
+use crate::{Options, leaves, naming, standbys};
 
 /// The parts of one scope, by node.
 #[derive(Clone, Debug)]
@@ -24,12 +24,15 @@ pub struct ScopePlan {
 }
 
 impl ScopePlan {
-    pub fn new(parts: Vec<Part>, tree: &Tree, site_list: &SiteList, options: &Options) -> ScopePlan {
+    pub fn new(mut parts: Vec<Part>, tree: &Tree, site_list: &SiteList, options: &Options) -> ScopePlan {
+        let names = (naming::of_tree(&parts, tree.site_id(0, site_list)), naming::of_lanes(&parts));
+        parts.iter_mut().for_each(|part| (part.tree, part.lanes) = names);
         let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, site_list), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
         let (plan, revision) = name(hash_of_all, options);
         let duty_bytes = parts.iter().flat_map(leaves::duty_bytes).collect();
-        let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
+        let parts =
+            parts.into_iter().map(|part| Arc::new(Part { plan, revision, tree: TreeName(plan.0), ..part })).collect();
         let mut nodes = Vec::from_iter(0..tree.sites.len());
         nodes.sort_by_key(|&node| tree.sites[node]);
         ScopePlan { hash: hash_of_all, revision, parts, nodes, duty_bytes }
@@ -40,7 +43,9 @@ impl ScopePlan {
     pub fn date(&mut self, options: &Options) {
         if self.revision != since(self.hash, options) {
             let (plan, revision) = name(self.hash, options);
-            self.parts.iter_mut().for_each(|part| *part = Arc::new(Part { plan, revision, ..Part::clone(part) }));
+            self.parts.iter_mut().for_each(|part| {
+                *part = Arc::new(Part { plan, revision, tree: TreeName(plan.0), ..Part::clone(part) })
+            });
             self.revision = revision;
         }
     }

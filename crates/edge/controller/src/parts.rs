@@ -99,7 +99,7 @@ impl Slot {
 
 fn channels_below(part: &Part) -> impl Iterator<Item = Channel> {
     let positions = part.children.iter().map(|child| child.position).chain(part.gateways.iter().map(|it| it.position));
-    positions.map(|child| Channel { plan: part.plan, child })
+    positions.map(|child| Channel { tree: part.tree, child })
 }
 
 impl Parts {
@@ -140,7 +140,7 @@ impl Parts {
         let Some(slice) = slice else { return };
         let takes_over_until = self.in_use_at(site, now).next().map_or(Instant::LONG_AGO, |_| now + HANDOVER);
         for part in &slice.parts {
-            let key = Channel { plan: part.plan, child: part.position };
+            let key = Channel { tree: part.tree, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let slot = self.slots.entry(key).or_insert_with(|| Slot {
                 part: part.clone(),
@@ -228,7 +228,7 @@ impl Parts {
             && sender.is_gateway
             && note.frame.is_some()
         {
-            let others = self.slots.iter_mut().filter(|(key, _)| key.plan != note.channel.plan);
+            let others = self.slots.iter_mut().filter(|(key, _)| key.tree != note.channel.tree);
             for running in others.filter_map(|(_, slot)| slot.running.as_mut()) {
                 running.hear_under_another_plan(sender, up.kind == Kind::Urgent, out.now);
             }

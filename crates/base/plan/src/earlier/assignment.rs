@@ -9,7 +9,7 @@ use poletop_earlier::assignment as old;
 use super::{all, device, node, number};
 use crate::{
     Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Repeats, Revision, RevokedDigest, Shape,
-    StateColumn, StateKind, StateSpec, TimedAtom,
+    StateColumn, StateKind, StateSpec, TimedAtom, TreeName,
 };
 
 pub fn read(bytes: &[u8]) -> Option<Assignment> {
@@ -34,6 +34,7 @@ fn duty(old: old::Duty) -> Option<Duty> {
         shape,
         constants,
         plan: PlanName(u64::from_le_bytes(old.plan)),
+        tree: TreeName(u64::from_le_bytes(old.plan)),
         revision: Revision(old.revision),
         position: old.position,
         depth: old.depth,

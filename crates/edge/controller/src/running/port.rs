@@ -65,7 +65,7 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
     let hosts = slice.label.hosts.iter().copied();
     Family {
         timing: part.timing,
-        part: Channel { plan: part.plan, child: part.position },
+        part: Channel { tree: part.tree, child: part.position },
         depth: part.depth,
         me,
         twins: hosts.clone().filter(|&host| host != me).collect(),

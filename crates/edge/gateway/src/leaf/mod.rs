@@ -90,7 +90,7 @@ impl Leaf {
     ) -> Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
         let (plan, revision, timing, channel) =
-            (*plan, *revision, duty.timing, Channel { plan: *plan, child: duty.position });
+            (*plan, *revision, duty.timing, Channel { tree: duty.tree, child: duty.position });
         out.trace(|| Trace::Started {
             part: number,
             plan,
@@ -145,7 +145,7 @@ impl Leaf {
     }
 
     pub fn channel(&self) -> Channel {
-        Channel { plan: self.charge.duty.plan, child: self.charge.duty.position }
+        Channel { tree: self.charge.duty.tree, child: self.charge.duty.position }
     }
 
     pub fn revision(&self) -> Revision {

@@ -11,7 +11,8 @@ use poletop_plan::permit::{InForce, Permit, PermitRequest, SealedPermits, SentCo
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
     Assignments, Contact, DeviceName, Dropped, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind,
-    Part, PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice, Timing,
+    Part, PlanName, Revision, SealedAssignment, Shape, SharesName, Signatures, SignedRevocation, Slice, Timing,
+    TreeName,
 };
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
@@ -162,9 +163,18 @@ impl Plan {
         let (revision, (shape, _)) =
             (Revision(self.revision), Shape::of(crate::relay::circuit(&self.inputs, &self.outputs)));
         let (inputs, outputs) = (self.inputs[..].into(), self.outputs[..].into());
-        let leaf = Leaf { name: self.gateway.into(), position: 1, inputs, outputs, shape: 0, constants: [].into() };
+        let leaf = Leaf {
+            name: self.gateway.into(),
+            position: 1,
+            inputs,
+            outputs,
+            shape: 0,
+            constants: [].into(),
+            shares: SharesName(0),
+        };
         let part = Part {
             plan: PlanName(self.revision),
+            tree: TreeName(self.revision),
             revision,
             timing: self.timing,
             gateways: vec![leaf],
@@ -294,13 +304,13 @@ pub struct Host {
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
     /// That of the newest under each plan.
-    pub numbers: BTreeMap<PlanName, u8>,
+    pub numbers: BTreeMap<TreeName, u8>,
     /// Whether the last check-in asked it to pass a request on, even if it were no depot.
     pub must_relay: bool,
     pub readings: Option<Arc<Frame>>,
     pub old_plans_readings: Option<Arc<Frame>>,
     /// The plan of each note that has wanted this host.
-    pub wanted: Vec<PlanName>,
+    pub wanted: Vec<TreeName>,
     pub check_ins: u32,
     pub remit: Option<Remit>,
     pub record: record::Kept,
@@ -407,12 +417,12 @@ impl Host {
                 Event::Message(_, Message::Reply(bytes)) => self.replies.push(bytes),
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|dated| dated.frame).or(self.readings.take());
-                    if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision) {
+                    if note.frame.is_some() && note.channel.tree != TreeName(self.plan.revision) {
                         self.old_plans_readings.clone_from(&self.readings);
                     }
                     let Header::Up(up) = note.header else { panic!("a gateway has no children") };
-                    self.wanted.extend(up.counts_on_us().then_some(note.channel.plan));
-                    self.numbers.insert(note.channel.plan, up.number);
+                    self.wanted.extend(up.counts_on_us().then_some(note.channel.tree));
+                    self.numbers.insert(note.channel.tree, up.number);
                     self.note = Some(note);
                 }
                 _ => {}

@@ -1,7 +1,7 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
-use poletop_plan::{Command, PlanName, Revision, Timing};
+use poletop_plan::{Command, Revision, Timing, TreeName};
 use poletop_protocol::edge::{Down, Header, Post};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::timing::TICK;
@@ -380,7 +380,7 @@ fn a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends() {
 fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_another_serves_it() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
-    let channel = Channel { plan: PlanName(99), ..rig.hosts[0].note.as_ref().unwrap().channel };
+    let channel = Channel { tree: TreeName(99), ..rig.hosts[0].note.as_ref().unwrap().channel };
     let call = Message::Note(Note::new(channel, Header::Down(Down { is_call: true, ..Down::default() }), None));
     rig.say(0, call.clone());
     assert_eq!(rig.hosts[0].lacked.take(), Some(channel));

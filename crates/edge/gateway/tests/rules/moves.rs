@@ -439,7 +439,7 @@ fn a_new_kept_state_is_not_reported_as_missing_while_its_permit_may_be_on_its_wa
     let mut rig = Rig::new(Plan::new(1, []));
     rig.keepers.has_leader = false;
     rig.deploy(Plan { revision: 2, ..latch() });
-    let has_reported = |rig: &Rig| rig.hosts[0].note.as_ref().is_some_and(|note| note.channel.plan.0 == 2);
+    let has_reported = |rig: &Rig| rig.hosts[0].note.as_ref().is_some_and(|note| note.channel.tree.0 == 2);
     rig.wait(ms(700));
     assert!(!has_reported(&rig));
     rig.wait(ms(300));

@@ -8,7 +8,7 @@ use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{Command, Contact, PlanName, Timing};
+use poletop_plan::{Command, Contact, Timing, TreeName};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
@@ -380,12 +380,12 @@ impl Rig {
             rows: relay::rows(&commands),
             past: relay::past(&commands, since, held.is_some_and(|held| held < REMEMBERED)),
         };
-        let channel = Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 };
+        let channel = Channel { tree: TreeName(revision.unwrap_or(stub.plan.revision)), child: 1 };
         // The tree is flat, and its farthest gateway has a standard link.
         let terms = Some(
             Rhythm::at_root(stub.plan.timing, [(ms(50), Duration::ZERO)].into_iter(), None, self.now).terms(self.now),
         );
-        let down = Down { echo: stub.numbers.get(&channel.plan).copied(), is_call: false, terms };
+        let down = Down { echo: stub.numbers.get(&channel.tree).copied(), is_call: false, terms };
         let note = Note::new(
             channel,
             Header::Down(down),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{Input, PlanName};
+use poletop_plan::{Input, TreeName};
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, TICK};
 
@@ -115,9 +115,9 @@ fn an_input_that_there_was_no_room_for_is_not_missing_from_the_first_frame_that_
     let columns = ["kw".into()].into();
     assert!((0..10_000).any(|n| rig.gateway.sensor(&device(), &format!("other{n}").into(), &columns).is_none()));
     rig.deploy(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(2, []) });
-    assert!(!rig.hosts[0].wanted.contains(&PlanName(2)), "it has sent a frame without the reading");
+    assert!(!rig.hosts[0].wanted.contains(&TreeName(2)), "it has sent a frame without the reading");
     sample(&mut rig, Duration::ZERO, 4.0);
-    assert!(rig.hosts[0].wanted.contains(&PlanName(2)));
+    assert!(rig.hosts[0].wanted.contains(&TreeName(2)));
 }
 
 #[test]

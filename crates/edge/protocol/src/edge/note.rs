@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, PlanName};
+use poletop_plan::{NodeId, TreeName};
 use serde::{Deserialize, Serialize};
 
 use super::{Bands, Post, Span, Terms};
@@ -13,7 +13,7 @@ use crate::link::Sender;
 /// An edge of a scope's tree, named by its lower end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Channel {
-    pub plan: PlanName,
+    pub tree: TreeName,
     pub child: u32,
 }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{PlanName, Rows};
+use poletop_plan::{Rows, TreeName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
@@ -217,7 +217,7 @@ fn read_note(bytes: &[u8]) -> Option<Note> {
         false => Header::Down(Down { echo: reader.option()?, is_call: reader.flag(), terms: reader.option()? }),
     };
     Some(Note {
-        channel: Channel { plan: PlanName(0), child: 0 },
+        channel: Channel { tree: TreeName(0), child: 0 },
         header,
         banded: reader.field()?,
         bands: reader.option()?,
@@ -302,7 +302,7 @@ mod tests {
         let made = crate::LogicalClock::new(Instant(0)).stamp(Instant(3_600_000_000));
         let frame = Arc::new(Frame { news: 3, made, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
         let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
-        let channel = Channel { plan: PlanName(u64::MAX), child: 150 };
+        let channel = Channel { tree: TreeName(u64::MAX), child: 150 };
         Note { banded: 9, ..Note::new(channel, Header::Up(up), Some(Dated { age_ms: 5, frame })) }
     }
 

@@ -1,6 +1,6 @@
 //! One host of an aggregator with two gateways, and a twin whose key may be stolen.
 
-use poletop_plan::{Band, Interval, PlanName};
+use poletop_plan::{Band, Interval, TreeName};
 
 use super::*;
 use crate::Remote;
@@ -10,7 +10,7 @@ use crate::timing::TICK;
 
 const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const TWINS: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
-const PART: Channel = Channel { plan: PlanName(1), child: 9 };
+const PART: Channel = Channel { tree: TreeName(1), child: 9 };
 
 struct Outside {
     now: Instant,

@@ -27,7 +27,7 @@ struct Used {
 }
 
 fn alias_of(channel: Channel) -> u8 {
-    (channel.plan.0 as u8).wrapping_add(channel.child as u8)
+    (channel.tree.0 as u8).wrapping_add(channel.child as u8)
 }
 
 impl Aliases {
@@ -70,14 +70,14 @@ impl Aliases {
 
 #[cfg(test)]
 mod tests {
-    use poletop_plan::PlanName;
+    use poletop_plan::TreeName;
 
     use super::*;
 
     /// The peer may have forgotten the channel meanwhile, and have another with its alias.
     #[test]
     fn a_note_that_has_waited_out_a_pause_is_not_answered_by_its_alias() {
-        let (mut aliases, channel, now) = (Aliases::default(), Channel { plan: PlanName(1), child: 1 }, Instant(0));
+        let (mut aliases, channel, now) = (Aliases::default(), Channel { tree: TreeName(1), child: 1 }, Instant(0));
         aliases.hear(channel, now - MEMORY * 2, now);
         assert_eq!(aliases.send(channel, now), None);
         aliases.hear(channel, now, now);
@@ -110,7 +110,7 @@ mod tests {
                 1..20 => plans[0].max(plans[1]),
                 _ => plans[from],
             };
-            let channel = Channel { plan: PlanName(plans[from] << 8), child: 1 };
+            let channel = Channel { tree: TreeName(plans[from] << 8), child: 1 };
             let note = (now + Duration::from_millis(dice.u64(..990)), 1 - from, channel, ends[from].send(channel, now));
             flying.extend((dice.u8(..5) > 0).then_some(note));
         }

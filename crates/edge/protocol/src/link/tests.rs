@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::net::Ipv4Addr;
 
-use poletop_plan::{PlanName, Rows};
+use poletop_plan::{Rows, TreeName};
 use rustc_hash::FxBuildHasher;
 
 use super::header::{CHALLENGE, HELLO, PROVEN_HELLO, RESET, WELCOME};
@@ -391,7 +391,7 @@ fn a_message_that_is_too_long_is_counted() {
 }
 
 fn note(words: impl IntoIterator<Item = i64>) -> Message {
-    let (channel, mut frame) = (Channel { plan: PlanName(1), child: 1 }, Frame::empty(1, Instant(0)));
+    let (channel, mut frame) = (Channel { tree: TreeName(1), child: 1 }, Frame::empty(1, Instant(0)));
     frame.rows.push(words);
     Message::Note(Note::new(channel, Header::Down(Down::default()), Some(Dated { age_ms: 0, frame: frame.into() })))
 }
@@ -905,7 +905,7 @@ fn an_answer_to_the_frame_of_a_last_start_names_no_frame_of_this_one() {
     let (mut a, mut b) = connected();
     let last = crate::Remote { controller: B, boot: b.boot() + 1, number: 7 }.name();
     let frame = Frame { answers: [b.name_of(7), last, 0][..].into(), ..Frame::empty(1, Instant(0)) };
-    let (channel, dated) = (Channel { plan: PlanName(1), child: 1 }, Dated { age_ms: 0, frame: frame.into() });
+    let (channel, dated) = (Channel { tree: TreeName(1), child: 1 }, Dated { age_ms: 0, frame: frame.into() });
     a.send(B, Message::Note(Note::new(channel, Header::Down(Down::default()), Some(dated))));
     deliver(&mut b, &datagrams(&mut a));
     let Some(Event::Message(_, Message::Note(note))) = b.poll_event() else { panic!("no note came") };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, PlanName, Timing};
+use poletop_plan::{NodeId, Timing, TreeName};
 use smallvec::smallvec;
 
 use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
@@ -15,7 +15,7 @@ use crate::{Frame, Instant, Stir};
 const HOP: Duration = Duration::from_millis(50);
 const STEP: Duration = Duration::from_millis(5);
 const SECOND: Duration = Duration::from_secs(1);
-const CHANNEL: Channel = Channel { plan: PlanName(1), child: 1 };
+const CHANNEL: Channel = Channel { tree: TreeName(1), child: 1 };
 
 #[derive(Clone, Copy, PartialEq)]
 enum Host {
