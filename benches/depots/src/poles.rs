@@ -181,7 +181,7 @@ impl Devices {
                     written,
                     obeyed,
                     held_back: None,
-                    claim: None,
+                    claims: Vec::new(),
                     failure: None,
                     overrides: Vec::new(),
                 },

@@ -13,8 +13,8 @@ use crate::hash_tree::{Hash, HashTree};
 use crate::kept::Drops;
 use crate::manifest::{AttachedManifest, SealedManifest};
 use crate::{
-    Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
-    SealedSlice, Shape, SharesName, Signatures, SiteId, Slice, Timing, TreeName, Word, deflate, earlier,
+    Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, ProgramName, Revision,
+    RevokedDigest, SealedSlice, Shape, SharesName, Signatures, SiteId, Slice, Timing, TreeName, Word, deflate, earlier,
 };
 
 /// Of an assignment with no hosts and no devices, with its proof.
@@ -40,6 +40,8 @@ pub struct Assignment {
     /// One for each part of the site that has devices behind this gateway.
     pub duties: Vec<Duty>,
     pub dropped: Vec<Dropped>,
+    /// As in the slice.
+    pub merges_claims: bool,
     /// Of the slice's. A gateway believes no revocation that a keeper has not sealed in this way.
     pub revocations: RevokedDigest,
     pub drops: Drops,
@@ -68,6 +70,7 @@ pub type DroppedByGateway = BTreeMap<Arc<str>, Vec<Dropped>>;
 /// A gateway's part of one scope: a leaf of the tree, with the rules that run there.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Duty {
+    pub program: ProgramName,
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
@@ -106,6 +109,7 @@ impl Part {
     /// That of one of its gateways.
     pub fn duty(&self, leaf: &Leaf) -> Duty {
         Duty {
+            program: self.program.clone(),
             plan: self.plan,
             revision: self.revision,
             timing: self.timing,
@@ -167,6 +171,7 @@ impl Slice {
             hosts: hosts.clone(),
             duties,
             dropped: self.dropped.get(name).cloned().unwrap_or_default(),
+            merges_claims: self.merges_claims,
             revocations,
             drops: self.drops.clone(),
         };

@@ -41,7 +41,9 @@ pub use frame::{Band, Interval, Rows};
 pub use keys::{Floor, Floors, KeyGeneration, KeyId};
 pub use limit::{ColumnLimit, Limit};
 pub use memory::{Memory, Unread, deflate};
-pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SharesName, SiteId, TreeName};
+pub use names::{
+    Contact, DeviceName, NodeId, NotAProgramName, PlanName, ProgramName, Revision, SharesName, SiteId, TreeName,
+};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};

@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SharesName, SiteId, TimedAtom, Timing, TreeName, Word,
+    Circuit, DeviceName, OutputKind, PlanName, ProgramName, Revision, Shape, SharesName, SiteId, TimedAtom, Timing,
+    TreeName, Word,
 };
 
 /// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
@@ -27,6 +28,7 @@ const WORD_BYTES: usize = 64;
 /// A controller's node of a scope's tree. It reads and writes no device: it has only what rules send it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Part {
+    pub program: ProgramName,
     /// The same for all parts of the scope.
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.

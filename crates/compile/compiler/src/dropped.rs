@@ -10,7 +10,7 @@ use poletop_plan::{DeviceName, Dropped, DroppedByGateway, NodeId, Output, Output
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::planner::{PlannedScope, Scopes};
+use crate::planner::{AllScopes, PlannedScope};
 use crate::site_list::{Site, SiteList};
 
 /// An output that an earlier program set, and that an operator chose to leave unwritten.
@@ -58,7 +58,7 @@ pub struct Placing<'a> {
     pub outputs: Vec<&'a DroppedOutput>,
     pub grid: &'a Grid,
     pub site_list: &'a Arc<SiteList>,
-    pub scopes: &'a Scopes,
+    pub scopes: &'a AllScopes,
 }
 
 impl Leftovers {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role, Take};
+use poletop_language::{Column, Kind, OwnBounds, Program, Relation, Role};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Repeats, Shape,
     SharesName, StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, TreeName, View,
@@ -19,6 +19,7 @@ use crate::naming::Naming;
 use crate::place::{Crossing, Way};
 use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
+use crate::skeleton::Failsafes;
 use crate::slices::hash;
 use crate::syntax::measured;
 use crate::tree::Position;
@@ -27,7 +28,7 @@ use crate::{fallback, lanes, limits};
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
     site_list: &'a SiteList,
-    failsafes: &'a [Vec<Number>],
+    failsafes: &'a Failsafes,
     own_bounds: &'a OwnBounds,
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
@@ -54,7 +55,7 @@ impl<'a> Lowering<'a> {
     pub fn new(
         ground: &'a Ground,
         site_list: &'a SiteList,
-        failsafes: &'a [Vec<Number>],
+        failsafes: &'a Failsafes,
         own_bounds: &'a OwnBounds,
     ) -> Self {
         let relations = &ground.skeleton.program.relations;
@@ -115,7 +116,7 @@ impl<'a> Lowering<'a> {
                     self.add_leaf(&mut part, (name, child), std::mem::take(&mut drafts[child]), ends);
                 }
             }
-            part.circuit = Arc::new(circuit);
+            (part.program, part.circuit) = (self.ground.skeleton.program.name.clone(), Arc::new(circuit));
             parts[node] = Part { shares: self.naming.of_part(&part), ..part };
         }
         parts
@@ -231,11 +232,10 @@ impl<'a> Lowering<'a> {
             (Role::Hold, _) => (relation, OutputKind::Hold(self.repeats[relation].expect("it is declared `hold`"))),
             _ => {
                 let take = match self.ground.relation(cell).kind {
-                    Kind::Output { take: Some(Take::Min) } => Some(poletop_plan::Take::Min),
-                    Kind::Output { take: Some(Take::Max) } => Some(poletop_plan::Take::Max),
+                    Kind::Output { take } => take.map(Into::into),
                     _ => None,
                 };
-                let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
+                let failsafe = self.failsafes[relation][self.ground.row(cell) as usize].expect("it is claimed");
                 (relation, OutputKind::Leased { failsafe, take, stop: self.ground.relation(cell).stop })
             }
         };

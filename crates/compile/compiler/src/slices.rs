@@ -83,6 +83,8 @@ pub struct Custody {
     /// For each controller, the sites whose slices it keeps.
     keeps: Vec<Vec<Site>>,
     keepers: Vec<Site>,
+    /// As in every slice.
+    pub merges_claims: bool,
 }
 
 /// What a change of custody may have changed.
@@ -235,6 +237,7 @@ impl Custody {
             label: Label { site: self.id(site), revision: Revision(0), hosts: ids(hosts(site)), depots: ids(depots) },
             parts: Vec::new(),
             dropped,
+            merges_claims: self.merges_claims,
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (self.id(it), ids(hosts(it))))),
             keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
             keepers: named(&self.keeper_names),

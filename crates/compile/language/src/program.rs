@@ -7,7 +7,7 @@ use std::time::Duration;
 pub use poletop_number::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, Diagnostics, Number, Source, Span, Stop, Timing};
+use crate::{Bounds, Diagnostics, Number, ProgramName, Source, Span, Stop, Timing};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
@@ -27,6 +27,11 @@ pub fn share_of_limit(limit: usize, stored_rows: usize) -> usize {
 #[derive(Clone, Debug)]
 pub struct Program {
     pub source: Arc<Source>,
+    pub name: ProgramName,
+    /// Its `program` line, or else the start of its text.
+    pub heading: Span,
+    /// Where its rules give an output no value it claims [`Take::abstention`], and not its fail-safe.
+    pub abstains: bool,
     /// Always includes the table `controller`.
     pub relations: Vec<Relation>,
     /// In source order, `failsafe` rules included; then those that `for` implies, and the unfolded bounds.
@@ -64,8 +69,12 @@ pub type VariableId = usize;
 impl Program {
     pub(crate) fn empty(source: Arc<Source>) -> Program {
         let (relations, rules, strata, named_ids, warnings, hazards) = Default::default();
+        let (name, heading, abstains) = Default::default();
         Program {
             source,
+            name,
+            heading,
+            abstains,
             relations,
             rules,
             strata,
@@ -146,8 +155,10 @@ impl Program {
         reached
     }
 
+    /// A named program's state is found with or without the program's name before its own.
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
-        self.relations.iter().position(|relation| relation.name == name)
+        let is_its_state = |it: &Relation| it.is_state() && it.name.split_once('.') == Some((self.name.as_str(), name));
+        self.relations.iter().position(|relation| relation.name == name || is_its_state(relation))
     }
 }
 
@@ -309,6 +320,19 @@ impl Kind {
 pub enum Take {
     Min,
     Max,
+}
+
+impl From<Take> for poletop_plan::Take {
+    fn from(take: Take) -> poletop_plan::Take {
+        if take == Take::Min { poletop_plan::Take::Min } else { poletop_plan::Take::Max }
+    }
+}
+
+impl Take {
+    /// See [`poletop_plan::Take::abstention`].
+    pub fn abstention(self) -> Number {
+        poletop_plan::Take::from(self).abstention()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

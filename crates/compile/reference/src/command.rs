@@ -3,7 +3,7 @@
 use poletop_language::{Number, RelationId, Role};
 
 use crate::table::Cell;
-use crate::{Run, Undecided, choose};
+use crate::{Line, Run, Together, Undecided, choose};
 
 /// The outcome for one device of an output or a state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +30,7 @@ impl<'p> Run<'_, 'p> {
         let named = program.relation_named(name)?;
         let output = program.commands_of(named).or(program.relations[named].has_setpoints().then_some(named))?;
         let table = &self.tables[program.relations[output].device_table()?];
-        if self.reference.left_out(output).is_some() {
+        if self.reference.left_out(output).is_some() || !self.reference.has(output, device) {
             return None;
         }
         table.matching(&[0], &[Cell::Text(device)]).first().map(|&number| (output, table.rows[number][0].text()))
@@ -69,18 +69,11 @@ impl<'p> Run<'_, 'p> {
 
     /// The setpoints and commands as `poletop eval` prints them.
     pub fn to_csv(&self) -> String {
-        const IN_MEMORY: &str = "text is written to memory";
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record(["output", "device", "value", "source"]).expect(IN_MEMORY);
-        for (name, device, value, source) in self.lines() {
-            let value = value.map(|value| value.to_string()).unwrap_or_default();
-            csv.write_record([&name, device, &value, source]).expect(IN_MEMORY);
-        }
-        String::from_utf8(csv.into_inner().expect(IN_MEMORY)).expect(IN_MEMORY)
+        Together(std::slice::from_ref(self)).to_csv()
     }
 
     /// Each output or column of a state, with a device, its value and the source of that; sorted.
-    pub fn lines(&self) -> Vec<(String, &'p str, Option<Number>, &'static str)> {
+    pub fn lines(&self) -> Vec<Line<'p>> {
         let (program, mut lines) = (self.reference.program, Vec::new());
         for (output, relation) in program.relations.iter().enumerate().filter(|(_, it)| it.kind.is_output()) {
             let names: Vec<String> = match relation.role {

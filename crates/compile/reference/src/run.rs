@@ -41,9 +41,15 @@ pub enum Source {
     Failsafe,
 }
 
+impl Source {
+    pub fn word(self) -> &'static str {
+        if self == Source::Rule { "rule" } else { "failsafe" }
+    }
+}
+
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Source::Rule { "rule" } else { "failsafe" })
+        f.write_str(self.word())
     }
 }
 

@@ -252,7 +252,7 @@ impl Subject<'_> {
             holds: matches!(self.output.kind, OutputKind::Hold { .. }),
             state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
             command: reported.and_then(|it| it.obeyed.as_ref()).map(|obeyed| command(&obeyed.command)),
-            claim: reported.and_then(|it| it.claim.as_ref()).map(|claim| api::Claim {
+            claim: reported.and_then(|it| it.claims.first()).map(|claim| api::Claim {
                 value: claim.value.map(|value| value.to_f64()),
                 failsafe: claim.failsafe.to_f64(),
                 left_ms: claim.left_ms,

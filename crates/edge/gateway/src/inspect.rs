@@ -221,7 +221,7 @@ impl Gateway {
                 written: port.last().filter(|last| !(port.is_hold() && last.is_unnumbered())).map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
                 held_back: port.held_back(now).filter(|_| wants_answers).cloned().map(Box::new),
-                claim: port.winner(now).filter(|_| wants_answers).map(|claim| Box::new(claim.reported(now))),
+                claims: if wants_answers { port.claims(now) } else { Vec::new() },
                 failure: self.inspection.failure(port).cloned(),
                 overrides: self.overrides.reported_for(port, wants_answers),
             };

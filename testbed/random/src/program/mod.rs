@@ -10,6 +10,7 @@ mod inequality;
 mod outputs;
 mod recursion;
 mod second_edition;
+mod teams;
 mod views;
 mod walk;
 

@@ -21,6 +21,7 @@ pub fn read(bytes: &[u8]) -> Option<Assignment> {
         hosts: all(old.hosts, |(name, address)| Some(Contact { name: name.into(), address: address.into() }))?,
         duties: all(old.duties, duty)?,
         dropped: Vec::new(),
+        merges_claims: false,
         revocations: RevokedDigest(old.revocations),
         drops: Default::default(),
     })

@@ -118,7 +118,8 @@ impl Origin {
 
 impl Report {
     pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: LinkModel) -> Result<Report, Diagnostic> {
-        let (layout, rewritten) = (&plan.layout(), crate::running::rewrite(program));
+        let lacks_it = || Diagnostic::error(format!("the plan has no program `{}`", program.name));
+        let (layout, rewritten) = (&plan.layout(&program.name).ok_or_else(lacks_it)?, crate::running::rewrite(program));
         let program = &crate::blindness::declare(rewritten.unwrap_or_else(|| program.clone()));
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
         let only = site

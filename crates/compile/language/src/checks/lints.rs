@@ -133,6 +133,9 @@ impl Checker<'_> {
             let is_commanded = || self.program.commands_of(relation).is_some_and(|commands| derived[commands]);
             let (problem, help) = match self.kind(relation) {
                 _ if matches!(role, Role::Commands { .. }) || (role == Role::Alarm && derived[relation]) => continue,
+                _ if self.may_be_for_others(relation) && !self.program.rules.iter().any(|it| it.head == relation) => {
+                    continue;
+                }
                 _ if matches!(role, Role::State { .. }) && !is_commanded() => {
                     ("has no `rate` or `next` rule", "it will never leave its start")
                 }
@@ -140,7 +143,7 @@ impl Checker<'_> {
                 Kind::Output { .. } if derived[relation] => continue,
                 Kind::Output { .. } => ("has only `failsafe` rules", "its devices will never leave fail-safe"),
                 Kind::View if !derived[relation] => ("has no rules", "it will always be empty"),
-                _ if used[relation] => continue,
+                _ if used[relation] || self.may_be_for_others(relation) => continue,
                 _ => ("is never read", "it has no effect on any setpoint"),
             };
             self.warn(|c| {

@@ -16,6 +16,7 @@ mod declarations;
 mod disagreement;
 mod expressions;
 mod fragile;
+mod heading;
 mod heads;
 mod holds;
 mod homes;
@@ -73,6 +74,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
         written: Vec::new(),
         errors,
     };
+    checker.check_heading();
     checker.check_uses();
     checker.declare();
     checker.declare_aliases();
@@ -95,9 +97,11 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
         checker.enforce_ranges();
         checker.add_rules_for_missing_timers();
         checker.add_unfolded_bounds();
+        checker.add_abstentions();
         checker.outline_static_sweeps();
     }
     checker.rename_outputs();
+    checker.set_apart();
     let Checker { mut program, errors, .. } = checker;
     program.warnings = program.warnings.in_source_order();
     errors.in_source_order().or_accept(program)

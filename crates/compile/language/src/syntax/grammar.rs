@@ -5,7 +5,7 @@ use chumsky::prelude::*;
 
 use super::token::{Spanned, Token};
 use super::tree::{
-    Atom, Clause, Column, Condition, Declaration, Expr, Form, Lasting, Length, Name, Rule, Signed, Statement,
+    Atom, Clause, Column, Condition, Declaration, Expr, Form, Heading, Lasting, Length, Name, Rule, Signed, Statement,
     TimeStatement, Verb,
 };
 use crate::{Binary, Compare, Kind, Role, Span, Take};
@@ -43,7 +43,18 @@ pub fn statement<'t, 'a>(tokens: &'t [Spanned<'a>]) -> Result<Statement<'a>, Vec
     let uses = select! { Token::Word("use") => () }.ignore_then(path).map(Statement::Use);
     let word = select! { Token::Word(text @ ("lease" | "pace")) = e => Name { text, span: e.span() } };
     let time = word.then(length()).map(|(word, length)| Statement::Time(TimeStatement { word, length }));
-    choice((declaration, uses, time, rule().map(Statement::Rule))).parse(tokens.split_token_span(end)).into_result()
+    choice((declaration, uses, time, heading().map(Statement::Heading), rule().map(Statement::Rule)))
+        .parse(tokens.split_token_span(end))
+        .into_result()
+}
+
+/// `program` is not reserved: in `program if hot(_)` it names a view.
+fn heading<'t, 'a: 't>() -> impl Grammar<'t, 'a, Heading<'a>> {
+    let name = select! { Token::Word(text) = e if text != "if" => Name { text, span: e.span() } };
+    select! { Token::Word("program") => () }
+        .ignore_then(name.labelled("a name that begins with a small letter"))
+        .then(keyword("abstains").or_not())
+        .map_with(|(name, abstains), e| Heading { name, abstains: abstains.is_some(), span: e.span() })
 }
 
 fn symbol<'t, 'a: 't>(text: &'static str) -> impl Grammar<'t, 'a, ()> {

@@ -6,6 +6,7 @@ use crate::{Binary, Compare, Kind, Role, Span, Take};
 
 #[derive(Debug, Default)]
 pub struct Tree<'a> {
+    pub headings: Vec<Heading<'a>>,
     pub declarations: Vec<Declaration<'a>>,
     pub rules: Vec<Rule<'a>>,
     pub times: Vec<TimeStatement<'a>>,
@@ -23,6 +24,7 @@ pub struct Name<'a> {
 
 #[derive(Debug)]
 pub enum Statement<'a> {
+    Heading(Heading<'a>),
     Declaration(Declaration<'a>),
     Rule(Rule<'a>),
     Use(Name<'a>),
@@ -41,6 +43,14 @@ pub struct TimeStatement<'a> {
 pub struct Length<'a> {
     pub digits: &'a str,
     pub ms_per_unit: i64,
+    pub span: Span,
+}
+
+/// `program market`, or `program market abstains`.
+#[derive(Clone, Copy, Debug)]
+pub struct Heading<'a> {
+    pub name: Name<'a>,
+    pub abstains: bool,
     pub span: Span,
 }
 

@@ -124,6 +124,7 @@ impl Story {
         let revision = Revision(revision as u64);
         let duties = vec![Duty { revision, outputs: outputs.into(), ..Duty::default() }];
         Some(Assignment {
+            merges_claims: false,
             dropped: Vec::new(),
             gateway: "".into(),
             site: NodeId(0).home_site(),

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use poletop_number::Number;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::{Revision, Take};
-use poletop_protocol::report::Claimed;
 use poletop_protocol::timing::PATIENCE;
 
 use crate::{Instant, Lease, Source, Write};
@@ -52,18 +51,12 @@ impl Claim {
         now < self.expires
     }
 
-    fn computed(&self, now: Instant) -> Option<Number> {
+    pub fn computed(&self, now: Instant) -> Option<Number> {
         self.value.filter(|_| self.is_live(now))
     }
 
     pub fn value_at(&self, now: Instant) -> Number {
         self.computed(now).unwrap_or(self.failsafe)
-    }
-
-    pub fn reported(&self, now: Instant) -> Claimed {
-        let Claim { failsafe, expires, revision, .. } = *self;
-        let (host, left_ms) = (self.host.clone(), (expires - now).as_millis() as u32);
-        Claimed { value: self.computed(now), failsafe, left_ms, revision, host }
     }
 }
 

@@ -3,7 +3,8 @@
 
 use poletop_number::Number;
 use poletop_plan::overrides::LIMIT;
-use poletop_plan::{Revision, Take};
+use poletop_plan::{ProgramName, Revision, Take};
+use poletop_protocol::report::Claimed;
 use poletop_protocol::timing::PATIENCE;
 
 use super::claim::{self, Change, Claim, Setting};
@@ -36,9 +37,23 @@ impl Port {
         self.assigned.as_ref().and_then(|(_, kind)| kind.take())
     }
 
-    /// The claim whose value is in force, as far as overrides allow.
-    pub fn winner(&self, now: Instant) -> Option<&Claim> {
-        self.last()?.lease.and(claim::winner(self.claim.as_slice(), self.take(), now))
+    /// One for each program. The value of the first is in force, as far as overrides allow.
+    pub fn claims(&self, now: Instant) -> Vec<Claimed> {
+        Vec::from_iter(self.claimed(&ProgramName::MAIN, now))
+    }
+
+    fn claimed(&self, program: &ProgramName, now: Instant) -> Option<Claimed> {
+        let claim = self.last()?.lease.and(self.claim.as_ref())?;
+        Some(Claimed {
+            program: program.clone(),
+            value: claim.computed(now),
+            failsafe: claim.failsafe,
+            left_ms: (claim.expires - now).as_millis() as u32,
+            revision: claim.revision,
+            host: claim.host.clone(),
+            obeyed: self.obeyed.clone().filter(|_| now < self.basis.expires),
+            held_back: self.held_back(now).cloned().map(Box::new),
+        })
     }
 
     /// The fail-safe that its lease would have with no override.

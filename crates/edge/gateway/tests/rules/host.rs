@@ -187,7 +187,18 @@ impl Plan {
         let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
         let parts = Vec::from_iter((!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part)));
         let (dropped, drops) = ([(self.gateway.into(), self.dropped.clone())].into(), self.drops.clone());
-        let slice = Slice { label, parts, dropped, neighbours, keeps, keepers, revocations, drops, contacts };
+        let slice = Slice {
+            label,
+            parts,
+            dropped,
+            merges_claims: false,
+            neighbours,
+            keeps,
+            keepers,
+            revocations,
+            drops,
+            contacts,
+        };
         let sealed = slice.seal_with(&[], seal_of(self.sealer)).with_manifest(&self.manifest());
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
     }
