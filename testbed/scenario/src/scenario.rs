@@ -1,5 +1,6 @@
 //! A scenario, with every file that it names already read.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ pub struct Scenario {
     pub device_links: Conditions,
     pub gateways: GatewayLinks,
     pub devices: Devices,
+    /// By the equipment's name for an input: how often its meters report, whatever [`Devices::measure_every`] says.
+    pub meters: BTreeMap<String, Duration>,
     /// The share of a core that each board has. In simulation only.
     pub board_cores: f64,
     // Off by default, since no real controller does this. The fault search turns it on, as should any test of bands.
@@ -139,6 +142,7 @@ impl Scenario {
             device_links: Conditions::default(),
             gateways: GatewayLinks::default(),
             devices: Devices::default(),
+            meters: BTreeMap::new(),
             board_cores: 1.0,
             wrong_bands: None,
             drift_ppm: 0.0,

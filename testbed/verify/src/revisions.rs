@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use poletop_language::{Diagnostics, Kind, Model, Number, Readings};
+use poletop_language::{Diagnostics, Kind, Model, Number, Readings, Relation};
 use poletop_plan::Revision;
 use poletop_record::{Record, Sample, Saved, Series, Time};
 use poletop_reference::Reference;
@@ -35,6 +36,8 @@ pub struct Prepared<'a> {
     pub runs: usize,
     /// The program's inputs.
     pub inputs: Vec<Binding<'a>>,
+    /// By state or `hold` output: see [`Program::longest_wait_for_reports`](poletop_language::Program::longest_wait_for_reports).
+    pub(crate) waits_for_reports: BTreeMap<&'a str, Duration>,
 }
 
 impl Prepared<'_> {
@@ -165,5 +168,10 @@ pub fn prepare<T>(
             devices,
         })
     });
-    Ok(judge(&Prepared { revision, inputs: inputs.collect(), reference, runs: runs.max(1) }))
+    let wait = |(id, it): (usize, &'_ Relation)| {
+        program.longest_wait_for_reports(if it.is_state() { program.commands_of(id)? } else { id })
+    };
+    let waits_for_reports =
+        program.relations.iter().enumerate().filter_map(|it| Some((&*it.1.name, wait(it)?))).collect();
+    Ok(judge(&Prepared { revision, inputs: inputs.collect(), waits_for_reports, reference, runs: runs.max(1) }))
 }

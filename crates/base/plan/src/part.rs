@@ -205,6 +205,9 @@ pub struct Output {
     pub device: DeviceName,
     pub name: Arc<str>,
     pub kind: OutputKind,
+    /// For a state or a `hold` output: whether it could depend on an input whose `fresh` is longer than the lease. Each jump or
+    /// command then waits for samples that were measured after the last, so that none acts twice.
+    pub awaits_reports: bool,
 }
 
 impl Output {

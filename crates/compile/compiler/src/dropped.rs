@@ -114,7 +114,7 @@ impl Placing<'_> {
                 let site = *sites.entry(NodeId::of(&gateway)).or_insert_with(otherwise);
                 let device = DeviceName { table: table.clone(), id: left.id.clone() };
                 let kind = OutputKind::Leased { failsafe: left.failsafe, take: None, stop };
-                let output = Output { device, name: name.clone(), kind };
+                let output = Output { device, name: name.clone(), kind, awaits_reports: false };
                 by_site.entry(site).or_default().entry(gateway.into()).or_default().push(Dropped { output, since });
             }
         }

@@ -37,6 +37,7 @@ pub struct Lowering<'a> {
     states: Vec<Option<Arc<StateSpec>>>,
     /// For each output that is declared `hold`.
     repeats: Vec<Option<Repeats>>,
+    awaits_reports: Vec<bool>,
     shapes: Shapes,
     naming: Naming,
 }
@@ -73,6 +74,9 @@ impl<'a> Lowering<'a> {
             columns,
             states,
             repeats,
+            awaits_reports: (0..relations.len())
+                .map(|it| ground.skeleton.program.longest_wait_for_reports(it).is_some())
+                .collect(),
             shapes: Shapes::default(),
             naming: Naming::new(ground),
         }
@@ -239,7 +243,8 @@ impl<'a> Lowering<'a> {
                 (relation, OutputKind::Leased { failsafe, take, stop: self.ground.relation(cell).stop })
             }
         };
-        Output { device: self.device(cell), name: self.names[named].clone(), kind }
+        let awaits_reports = self.awaits_reports[relation];
+        Output { device: self.device(cell), name: self.names[named].clone(), kind, awaits_reports }
     }
 
     fn view(&self, id: CellId, cell: CellId) -> View {

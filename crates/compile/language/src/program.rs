@@ -155,6 +155,17 @@ impl Program {
         reached
     }
 
+    /// For a `hold` output, or the commands of a state that is no timer, if it could depend on inputs whose `fresh` is longer than the
+    /// lease: the longest of those. It acts only once on each of their samples.
+    pub fn longest_wait_for_reports(&self, output: RelationId) -> Option<Duration> {
+        let acts = match self.relations[output].role {
+            Role::Commands { state } => !self.relations[state].is_timer(),
+            role => role == Role::Hold,
+        };
+        let inputs = acts.then(|| self.relations_behind([output])).into_iter().flatten();
+        inputs.filter_map(|input| self.relations[input].fresh).max().filter(|&it| it > self.timing.promised_age())
+    }
+
     /// A named program's state is found with or without the program's name before its own.
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
         let is_its_state = |it: &Relation| it.is_state() && it.name.split_once('.') == Some((self.name.as_str(), name));

@@ -348,7 +348,7 @@ mod tests {
             (InputTally::default(), [["kw".into()].into(), ["kw".into(), "more".into()].into()]);
         for second in 0..=60 {
             let columns = &columns[usize::from(second % 4 > 0)];
-            tally.add(Instant(second * 1_000_000), false, columns, &vec![Number::default(); columns.len()]);
+            tally.add(Instant(second * 1_000_000), Instant::NEVER, columns, &vec![Number::default(); columns.len()]);
         }
         let covered: Vec<_> =
             tally.close(&columns[0], None).iter().map(|(it, sum)| (it.len(), sum.covered_ms)).collect();
@@ -361,7 +361,12 @@ mod tests {
         let range = poletop_number::Bounds { low: number(0.0), high: number(10.0) };
         let mut tally = InputTally::of(Some((columns.clone(), [Some(range)].into())));
         for second in 0..=60 {
-            tally.add(Instant(second * 1_000_000), false, &columns, &[number(if second == 9 { 6553.5 } else { 3.0 })]);
+            tally.add(
+                Instant(second * 1_000_000),
+                Instant::NEVER,
+                &columns,
+                &[number(if second == 9 { 6553.5 } else { 3.0 })],
+            );
         }
         let parts = Vec::from_iter(
             tally.close(&columns, None).iter().map(|(_, it)| (it.covered_ms, it.spreads[0].mean.to_f64())),

@@ -14,7 +14,6 @@ use poletop_protocol::report::{
     DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LACKS_A_PART, LONGEST_REST, LOST_SAVE, Obeyed, OutputReport, Query,
     REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind, Written,
 };
-use poletop_protocol::timing::SLOW_READING_LIFE;
 
 use crate::outputs::Port;
 use crate::{Gateway, Instant, Source, Write};
@@ -110,10 +109,10 @@ impl Gateway {
     /// A device that is too slow seems frozen to its driver between its measurements, so that is the better reason.
     fn troubles(&self) -> Vec<(DeviceName, Trouble)> {
         let mut troubles = self.inspection.troubles.clone();
-        for (device, age) in self.devices.sensors.too_slow(self.out.now) {
-            let (age, life) = (age.as_secs_f64(), SLOW_READING_LIFE.as_secs_f64());
+        for (device, age, life) in self.devices.sensors.too_slow(self.out.now) {
+            let (age, life) = (age.as_secs_f64(), life.as_secs_f64());
             let why = format!(
-                "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life} s at most"
+                "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life:.1} s at most"
             );
             troubles.insert(device.clone(), Trouble { why: why.into(), kind: TroubleKind::TooSlow });
         }

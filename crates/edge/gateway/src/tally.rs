@@ -10,7 +10,7 @@ use poletop_protocol::leaf::Values;
 use crate::Instant;
 use crate::recent::Columns;
 
-/// A sample stands for no longer than this. Slow equipment still has its energy counted.
+/// A sample stands for this long, even if it counts as a reading for less. So slow equipment still has its energy counted.
 const LONGEST_STAND: Duration = Duration::from_secs(5);
 /// Of one input in one period. Time with any further set of columns is a gap.
 const MOST_SETS_OF_COLUMNS: usize = 6;
@@ -38,6 +38,8 @@ pub struct InputTally {
     tallies: Vec<(Columns, bool, Vec<Tally>)>,
     pub declared: Declared,
     has_gap: bool,
+    /// The end of the last period that took its share of a standing sample.
+    counted_until: Option<Instant>,
 }
 
 impl Tally {
@@ -71,11 +73,14 @@ impl InputTally {
             .all(|(range, value)| range.contains(value))
     }
 
-    /// If the last sample stood too long before this one, nobody knows what happened in between. It `is_late` if
-    /// the last no longer counted as a reading by then.
-    pub fn add(&mut self, taken: Instant, is_late: bool, columns: &Columns, values: &[Number]) {
-        let last = self.standing.replace((taken, columns.clone(), values.into()));
-        let Some((since, columns, values)) = last.filter(|(since, ..)| taken - *since <= LONGEST_STAND) else {
+    /// If the last sample stood too long before this one, nobody knows what happened in between. The last
+    /// counted as a reading until it `expired`.
+    pub fn add(&mut self, taken: Instant, expired: Instant, columns: &Columns, values: &[Number]) {
+        let from = self.counted_until.map_or(taken, |until| taken.max(until));
+        let last = self.standing.replace((from, columns.clone(), values.into()));
+        let is_late = expired <= taken;
+        let stood = |(since, ..): &(Instant, _, _)| !is_late || taken - *since <= LONGEST_STAND;
+        let Some((since, columns, values)) = last.filter(stood) else {
             return self.has_gap = true;
         };
         let is_in_range = self.is_in_range(&columns, &values);
@@ -87,6 +92,16 @@ impl InputTally {
         }
         let tallies = self.tallies.get_mut(at).into_iter().flat_map(|(.., tallies)| tallies);
         tallies.zip(values).for_each(|(tally, value)| tally.add(value, taken - since));
+    }
+
+    /// A sample that counts for longer than most may stand for whole periods, so each period takes its share as it ends.
+    pub fn count_until(&mut self, now: Instant, (taken, expires): (Instant, Instant)) {
+        let life = expires - taken;
+        let is_long = |(since, ..): &&(Instant, _, _)| (*since..expires).contains(&now) && life > LONGEST_STAND;
+        if let Some((_, columns, values)) = self.standing.as_ref().filter(is_long).cloned() {
+            self.add(now, expires, &columns, &values);
+            self.counted_until = Some(now);
+        }
     }
 
     /// Ends a period, with a summary for each set of columns. That of the reading that it ends with comes last.

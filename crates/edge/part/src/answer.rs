@@ -40,6 +40,7 @@ pub struct Basis {
     pub id: u64,
     pub joined: Joined,
     oldest: Instant,
+    held_ms: u32,
     /// The owner may add what it knows of a parent that gave no answer.
     pub coverage: Coverage,
     left_for: Revision,
@@ -193,10 +194,13 @@ impl Computation {
         let strayed_without =
             views.iter().map(|it| it.strayed_without()).fold(above.map_or(0, |it| it.strays.unreached), u32::max);
         let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
+        let held = views.iter().map(|it| (it.oldest, it.measured())).chain(above.map(|it| (it.oldest, it.measured())));
+        let measured = held.filter(|(dated, measured)| measured < dated).map(|it| it.1).fold(oldest, Instant::min);
         Basis {
             id,
             joined,
             oldest,
+            held_ms: Frame::held(oldest - measured),
             coverage,
             left_for,
             rewired_after,
@@ -250,6 +254,7 @@ impl Computation {
             left_for: basis.left_for,
             rewired_after: basis.rewired_after,
             shares_rows: basis.shares_rows,
+            held_ms: basis.held_ms,
             news: basis.news,
             moves: basis.moves,
             route: basis.route,

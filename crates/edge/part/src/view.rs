@@ -144,6 +144,11 @@ impl View {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
     }
 
+    /// The earliest [`Frame::measured`] of its frames.
+    pub(crate) fn measured(&self) -> Instant {
+        self.frames.iter().flatten().map(|heard| heard.frame.measured()).fold(self.oldest, Instant::min)
+    }
+
     pub(crate) fn shares_rows(&self) -> bool {
         self.frames.iter().flatten().any(|heard| heard.frame.shares_rows)
     }

@@ -18,6 +18,9 @@ pub struct Frame {
     /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
     /// so this travels as an age, in the note.
     pub oldest: Instant,
+    /// A slow meter's sample is *held*: while its input's `fresh` allows, it is dated as if it had just been taken. No reading was
+    /// really [measured](Frame::measured) more than this long before `oldest`.
+    pub held_ms: u32,
     /// How many gateways it should cover and does not. One that withholds an optional state's row counts too.
     pub missing: u32,
     /// A bit for each child whose branch they are in. Children that are 32 places apart share one.
@@ -94,6 +97,7 @@ impl Frame {
         Frame {
             id,
             oldest,
+            held_ms: 0,
             missing: 0,
             lacks: 0,
             unreached: 0,
@@ -124,6 +128,15 @@ impl Frame {
     /// For [`Frame::descent_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
+    /// For [`Frame::held_ms`]. It is rounded up.
+    pub fn held(time: Duration) -> u32 {
+        time.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn measured(&self) -> Instant {
+        self.oldest - Duration::from_millis(self.held_ms.into())
     }
 
     pub fn watched_until(&self) -> Option<Instant> {

@@ -75,8 +75,8 @@ struct Process {
     started: Time,
     /// Its last turn to be sampled.
     sampled: Time,
-    /// For each of the plant's sensors behind this gateway, in the order that they are sampled.
-    sensors: Vec<Option<SensorId>>,
+    /// For each of the plant's sensors behind this gateway, in the order that they are sampled, with the time of its last sample.
+    sensors: Vec<Option<(SensorId, Time)>>,
     /// There while it is paused.
     backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
     /// A save, with its edition and when it will be synced.
@@ -247,20 +247,24 @@ impl FieldGateway {
         }
     }
 
-    /// Hands over the sample of the sensor whose turn this is, if it has one.
-    pub fn sample(&mut self, now: Time, turn: usize, device: &DeviceName, input: &Input, values: Option<&Values>) {
-        if let Some((rival, values)) = self.rival.as_mut().zip(values) {
+    /// Hands over the sample of the sensor whose turn this is, with when it was taken, unless the gateway has had it.
+    pub fn sample(&mut self, turn: usize, device: &DeviceName, input: &Input, sample: Option<(Time, &Values)>) {
+        if let Some((rival, (_, values))) = self.rival.as_mut().zip(sample) {
             rival.handle_sample(device, &input.offered.name, values);
         }
-        let taken = self.clock.at(now);
+        let clock = self.clock;
         let Some(Process { gateway, sensors, .. }) = self.running() else { return };
         sensors.resize(sensors.len().max(turn + 1), None);
         if !input.is_offered() {
-            return sensors[turn].take().into_iter().for_each(|sensor| gateway.withdraw(sensor));
+            return sensors[turn].take().into_iter().for_each(|(sensor, _)| gateway.withdraw(sensor));
         }
         let (name, columns) = (&input.offered.name, &input.offered.columns);
-        let sensor = *sensors[turn].get_or_insert_with(|| gateway.played_sensor(device, name, columns));
-        values.into_iter().for_each(|values| gateway.handle_sample(sensor, taken, values));
+        let (sensor, last) =
+            sensors[turn].get_or_insert_with(|| (gateway.played_sensor(device, name, columns), Time::NEVER));
+        if let Some((taken, values)) = sample.filter(|(taken, _)| taken != last) {
+            *last = taken;
+            gateway.handle_sample(*sensor, clock.at(taken), values);
+        }
     }
 
     /// A state, a clock or a schedule. A column that only another of the scenario's programs has reads as 0.

@@ -106,6 +106,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
+    let meters = fields.sections("meter").into_iter().filter_map(meter).collect();
     let (drift_ppm, clocks_stop_in_pauses) = section(&mut fields, "clocks", |clocks| {
         (clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0), clocks.flag("stop_in_pauses").unwrap_or(false))
     });
@@ -125,6 +126,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         device_links,
         gateways,
         devices,
+        meters,
         board_cores,
         wrong_bands,
         drift_ppm,
@@ -196,6 +198,13 @@ fn measure_every(fields: &mut Fields) -> Option<Duration> {
         fields.complain("measure_every_s", "`measure_every_s` cannot have this value".to_owned(), help);
     }
     Some(every)
+}
+
+fn meter(mut fields: Fields) -> Option<(String, Duration)> {
+    fields.require(&["input", "every_s"]);
+    let (input, every_s) = (fields.text("input"), fields.number("every_s", 0.2..=86_400.0));
+    fields.finish();
+    Some((input?.to_owned(), Duration::from_millis((every_s? * 1000.0).round() as u64)))
 }
 
 fn devices(fields: &mut Fields) -> Devices {

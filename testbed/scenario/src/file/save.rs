@@ -25,6 +25,9 @@ impl Scenario {
             .maybe("read_back", (!self.devices.read_back).then_some(false))
             .maybe("measure_every_s", Some(self.devices.measure_every).filter(|it| *it != Devices::POLL).map(seconds))
             .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"));
+        let meter = |(input, every): (&String, &Duration)| {
+            Fields::default().with("input", &**input).with("every_s", seconds(*every)).0
+        };
         let clocks = Fields::default()
             .with("drift_ppm", self.drift_ppm)
             .maybe("stop_in_pauses", self.clocks_stop_in_pauses.then_some(true));
@@ -54,6 +57,7 @@ impl Scenario {
             .with("device_links", Fields::of_links(self.device_links).0)
             .maybe("gateways", Some(Fields::of_gateways(self.gateways).0).filter(|table| !table.is_empty()))
             .with("devices", devices.0)
+            .maybe("meter", Some(Vec::from_iter(self.meters.iter().map(meter))).filter(|meters| !meters.is_empty()))
             .with("clocks", clocks.0)
             .maybe("event", Some(events).filter(|events| !events.is_empty()));
         let path = folder.join("scenario.toml");

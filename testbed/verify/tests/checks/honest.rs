@@ -164,7 +164,7 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
 
 /// An output of the one lamp.
 pub fn lamps(name: &str, kind: OutputKind) -> Output {
-    Output { device: device("lamp", "l"), name: name.into(), kind }
+    Output { device: device("lamp", "l"), name: name.into(), kind, awaits_reports: false }
 }
 
 fn empty_record(program: &str) -> Record {

@@ -67,7 +67,7 @@ fn output(old: old::Output) -> Option<Output> {
             OutputKind::State(Arc::new(StateSpec { columns: all(columns, column)?, kind: state_kind(kind) }))
         }
     };
-    Some(Output { device: device(old.device), name: old.name.into(), kind })
+    Some(Output { device: device(old.device), name: old.name.into(), kind, awaits_reports: false })
 }
 
 fn column(old::StateColumn { name, low, high, start }: old::StateColumn) -> Option<StateColumn> {

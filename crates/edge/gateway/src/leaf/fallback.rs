@@ -62,7 +62,7 @@ impl Fallback {
             return;
         }
         for (place, row) in &mut self.rows {
-            *row = devices.read_bound(&duty.inputs[*place], *as_of, now);
+            *row = devices.read_bound((&duty.inputs[*place], duty.timing), *as_of, now);
             self.evaluator.set_reading(*place, row.as_deref());
         }
         for (place, (output, &port)) in duty.outputs.iter().zip(&self.ports).enumerate() {

@@ -17,6 +17,7 @@ use super::Charge;
 use crate::devices::Devices;
 use crate::outside::Outside;
 use crate::sensors::SensorId;
+use crate::shelf_life::ShelfLife;
 use crate::{Instant, Trace};
 
 /// Long enough for a keeper to follow a cut down to its gateways, over harsh links.
@@ -25,6 +26,7 @@ const RECALLED_FOR: Duration = Duration::from_secs(8);
 pub struct Reader {
     /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
+    shelf_lives: Vec<ShelfLife>,
     last: Option<Arc<Frame>>,
     /// Where each reading of the last frame came from.
     taken: Vec<Option<Reading>>,
@@ -40,6 +42,7 @@ impl Reader {
     pub fn new(duty: &Duty) -> Reader {
         Reader {
             sensors: vec![None; duty.inputs.len()],
+            shelf_lives: duty.inputs.iter().map(|input| ShelfLife::of(input, duty.timing)).collect(),
             last: None,
             taken: Vec::new(),
             steps: VecDeque::new(),
@@ -63,7 +66,11 @@ impl Reader {
 
     /// When the oldest reading will be replaced, if its meter is slower than a tick.
     pub fn next_measurement(&self, devices: &Devices, now: Instant) -> Option<Instant> {
-        devices.sensors.next_slow_measurement(self.sensors.iter().flatten().copied(), now)
+        devices.sensors.next_slow_measurement(self.found_sensors(), now)
+    }
+
+    fn found_sensors(&self) -> impl Iterator<Item = (SensorId, ShelfLife)> {
+        self.sensors.iter().zip(&self.shelf_lives).filter_map(|(sensor, life)| Some(((*sensor)?, *life)))
     }
 
     /// The last frame's readings are those of the choice or the answer with this number. An answer may rest on the `parent`'s.
@@ -71,7 +78,7 @@ impl Reader {
         let Some(frame) = &self.last else { return };
         out.trace(|| Trace::Read { part: charge.number, choice: number, readings: self.taken.clone() });
         self.steps.drain(..self.steps.partition_point(|&(_, at, _)| out.now - at > RECALLED_FOR));
-        let age_ms = (out.now - frame.oldest).as_millis() as u32;
+        let age_ms = (out.now - frame.measured()).as_millis() as u32;
         self.steps.push_back((number, out.now, GatewayStep { parent, age_ms, readings: frame.rows.clone() }));
     }
 
@@ -83,11 +90,14 @@ impl Reader {
     pub fn read(&mut self, charge: &Charge, bands: &[Band], devices: &Devices, out: &mut Outside) -> Arc<Frame> {
         let now = out.now;
         let inputs = charge.duty.inputs.iter().zip(&mut self.sensors);
-        let readings: SmallVec<[_; 8]> =
-            inputs.map(|(input, sensor)| devices.read(input, sensor, charge.as_of, now)).collect();
+        let readings: SmallVec<[_; 8]> = inputs
+            .map(|(input, sensor)| devices.read((input, charge.duty.timing), sensor, charge.as_of, now))
+            .collect();
         let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
         let taken: Vec<Option<Reading>> = readings.into_iter().map(|reading| Some(reading?.0)).collect();
-        let oldest = taken.iter().flatten().map(|reading| reading.taken).fold(now, Instant::min);
+        let times = || taken.iter().zip(&self.shelf_lives).filter_map(|(it, life)| Some((it.as_ref()?.taken, life)));
+        let oldest = times().map(|(taken, life)| life.date(taken, now)).fold(now, Instant::min);
+        let held = oldest - times().map(|(taken, _)| taken).fold(now, Instant::min);
 
         let lanes = charge.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
         let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes]);
@@ -117,6 +127,8 @@ impl Reader {
             made: devices.clock.stamp(now),
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
+            // Another gateway's clock may have counted half a percent more since then.
+            held_ms: Frame::held(held + held / 200),
             left_for: charge.left_for,
             rewired_after: devices.wiring.changed_after(now),
             shares_rows: charge.duty.inputs.iter().any(|it| it.is_scheduled && it.lane < charge.duty.depth),
@@ -128,7 +140,7 @@ impl Reader {
             ..Frame::empty(out.links.next_number(), oldest)
         };
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
-        let lives = self.sensors.iter().flatten().filter_map(|&sensor| devices.sensors.expires(sensor, now));
+        let lives = self.found_sensors().filter_map(|(sensor, life)| devices.sensors.expires(sensor, life, now));
         self.expires = Some(lives.fold(now + TICK + REPEAT, Instant::min));
         (self.taken, self.editions) = (taken, editions(devices));
         self.last.insert(Arc::new(frame)).clone()
@@ -139,7 +151,7 @@ impl Reader {
         let inputs = &charge.duty.inputs;
         let of_lane = |lane: Lane| {
             let read = |(input, &sensor): (&Input, _)| match input.is_timed && input.lane == lane {
-                true => devices.read_recent(input, sensor, charge.as_of, now),
+                true => devices.read_recent((input, charge.duty.timing), sensor, charge.as_of, now),
                 false => Vec::new(),
             };
             let stays: Vec<_> = inputs.iter().zip(&self.sensors).map(read).collect();

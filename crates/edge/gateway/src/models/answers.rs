@@ -56,7 +56,7 @@ impl State {
     fn deploy(&mut self, kind: Option<OutputKind>) {
         self.plans.push(kind.clone());
         let (device, revision) = (DeviceName { table: "t".into(), id: "d".into() }, Revision(self.plans.len() as u64));
-        let output = kind.map(|kind| Output { device, name: "o".into(), kind });
+        let output = kind.map(|kind| Output { device, name: "o".into(), kind, awaits_reports: false });
         self.outputs.follow(output.iter().map(|output| (revision, output)), (revision, &[]), self.now());
         self.outputs.permit_all(1);
     }

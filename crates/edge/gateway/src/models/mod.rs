@@ -70,6 +70,7 @@ fn offer(
         is_marked: false,
         shares_rows: false,
         oldest,
+        measured: oldest,
         expires: oldest + LONGEST_LEASE,
     };
     let (came, rewired_after) = (Instant::LONG_AGO, Revision(0));

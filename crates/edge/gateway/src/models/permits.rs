@@ -88,7 +88,7 @@ enum DiskFate {
 
 fn output() -> Output {
     let device = DeviceName { table: "t".into(), id: "d".into() };
-    Output { device, name: "o".into(), kind: OutputKind::leased(Number::ZERO) }
+    Output { device, name: "o".into(), kind: OutputKind::leased(Number::ZERO), awaits_reports: false }
 }
 
 impl Board {

@@ -21,6 +21,8 @@ pub struct Held {
     last: Last,
     /// When that last changed. Hosts answer out of order, so only younger readings may change it again.
     changed: Instant,
+    /// When the device may last have been given a command. Only readings that were measured later may give it another.
+    acted: Instant,
     /// If the last answer would have begun or ended a command, but for the age of its readings: how young they must be.
     awaited: Option<Instant>,
     /// The last write's version and command, while the device may have that. The driver may speak of it after the device has left.
@@ -74,7 +76,7 @@ impl Last {
 
 impl Held {
     pub fn new(now: Instant) -> Held {
-        Held { last: Last::Unknown, changed: now, awaited: None, written: None }
+        Held { last: Last::Unknown, changed: now, acted: now, awaited: None, written: None }
     }
 
     /// The output is out of service, so another may command the device.
@@ -150,7 +152,10 @@ impl Held {
         let succession = self.last.succeeded_by(given);
         if !matches!(succession, Succession::Same) {
             self.await_younger_readings(grant)?;
-            self.changed = out.now;
+            if grant.measured <= self.acted {
+                return None;
+            }
+            (self.changed, self.acted) = (out.now, out.now);
         }
         match succession {
             Succession::Same => {

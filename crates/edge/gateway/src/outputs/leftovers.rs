@@ -32,7 +32,10 @@ impl Outputs {
             }
         }
         for Owed { device, name, revision, failsafe } in out.disk.saved().owed.iter().cloned() {
-            let port = self.find_or_add(&Output { device, name, kind: OutputKind::leased(failsafe) }, out.now);
+            let port = self.find_or_add(
+                &Output { device, name, kind: OutputKind::leased(failsafe), awaits_reports: false },
+                out.now,
+            );
             let port = &mut self.ports[port];
             port.writer.owed = Some((revision, failsafe));
             port.dropping = port.dropping.map(|it| Dropping { was_made_safe: false, ..it });

@@ -16,6 +16,8 @@ use crate::Instant;
 pub struct Evidence<'a> {
     /// When the oldest of them was taken, at the latest.
     pub oldest: Instant,
+    /// See [`Grant::measured`](crate::grant::Grant::measured).
+    pub measured: Instant,
     /// When the answer's lease ends.
     pub expires: Instant,
     /// For a timer: since when its atom has held, as far back as the answer could see.
@@ -84,7 +86,7 @@ impl State {
     }
 
     /// Whether the readings behind a command are young enough. Any are for a timer, unless it would jump.
-    pub(super) fn admits(&mut self, command: &Command, oldest: Instant) -> bool {
+    pub(super) fn admits(&mut self, command: &Command, Evidence { oldest, measured, .. }: Evidence) -> bool {
         let would_move = match command {
             Command::Next(row) => !self.has_row(row),
             Command::Rate(_) => !self.is_timer(),
@@ -92,6 +94,16 @@ impl State {
         };
         self.is_waiting = (would_move || self.is_waiting && !self.is_timer()) && oldest <= self.jumped;
         let is_admitted = oldest > self.jumped || self.is_timer() && !would_move;
+        // A meter that seldom reports has yet to show what the last jump did.
+        if is_admitted
+            && would_move
+            && matches!(command, Command::Next(_))
+            && measured < oldest
+            && measured <= self.acted
+        {
+            self.rate = None;
+            return false;
+        }
         self.has_been_commanded |= is_admitted && *command != Command::Failsafe;
         is_admitted
     }

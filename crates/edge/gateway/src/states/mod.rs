@@ -71,6 +71,8 @@ struct State {
     rate: Option<(Values, Instant)>,
     /// For a timer, this is also from when it counts.
     jumped: Instant,
+    /// When a command last made it jump. A `kept` row may have done so just before it came here.
+    acted: Instant,
     /// Whether it has jumped, or has ignored a command that would have moved it, and no readings from after its jump have come since.
     is_waiting: bool,
     timer: Timer,
@@ -116,7 +118,7 @@ impl States {
         let Some(state) = self.states.find_mut(&output.device, is_meant) else { return false };
         let command = state.heeded(command, evidence);
         self.edition += u64::from(state.follow_atom(output, evidence.planned) | state.tend(command, evidence));
-        if !state.admits(command, evidence.oldest) {
+        if !state.admits(command, evidence) {
             return false;
         }
         match command {
@@ -181,6 +183,7 @@ impl State {
             integrated: now,
             rate: None,
             jumped: now,
+            acted: if spec.kind == StateKind::Kept { now } else { Instant::LONG_AGO },
             is_waiting: false,
             timer: Timer::new(spec),
             columns: spec.columns.iter().map(|column| column.name.clone()).collect(),

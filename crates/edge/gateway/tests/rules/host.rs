@@ -46,7 +46,7 @@ pub fn leased(name: &str, failsafe: f64) -> Output {
 pub const SURE: OutputKind = OutputKind::Hold(poletop_plan::Repeats::AfterAGap { memory: 0 });
 
 pub fn output(name: &str, kind: OutputKind) -> Output {
-    Output { device: device(), name: name.into(), kind }
+    Output { device: device(), name: name.into(), kind, awaits_reports: false }
 }
 
 pub fn input(name: &str, columns: &[&str]) -> Input {

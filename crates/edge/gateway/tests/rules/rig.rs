@@ -355,6 +355,7 @@ impl Rig {
         let frame = Frame {
             id: number,
             oldest: self.now,
+            held_ms: 0,
             missing,
             lacks,
             partial,

@@ -67,6 +67,20 @@ fn a_sample_ages_from_the_earliest_time_that_it_can_have_been_taken_and_has_held
     assert!(present.since.time(frame.oldest) - frame.oldest >= ms(700), "it would count time before it arrived");
 }
 
+#[test]
+fn a_held_sample_is_dated_now_until_no_whole_lease_fits_and_its_frame_says_when_it_was_measured() {
+    let inputs = vec![Input { fresh: Some(ms(10_000)), ..input("power", &["kw"]) }];
+    let mut rig = Rig::new(Plan { inputs, ..Plan::new(1, []) });
+    let held_ms = |rig: &Rig| rig.hosts[0].readings.as_ref().unwrap().held_ms;
+    sample(&mut rig, Duration::ZERO, 4.0);
+    rig.wait(ms(2_000));
+    assert!(is_read_for(&mut rig, ms(5_000)));
+    assert!((6_000..7_050).contains(&held_ms(&rig)), "{}", held_ms(&rig));
+    assert!(is_read_for(&mut rig, ms(1_900)));
+    assert!((7_950..8_050).contains(&held_ms(&rig)), "{}", held_ms(&rig));
+    assert!(!is_read_for(&mut rig, ms(700)));
+}
+
 /// Whether the frame that the first host last had, or any moment of its past since the first reading, lacks the reading.
 fn shows_a_gap(rig: &Rig) -> bool {
     let frame = rig.hosts[0].readings.as_ref().unwrap();

@@ -139,6 +139,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
     writer.flag(frame.shares_rows);
     writer.field(&frame.strays);
+    writer.field(&frame.held_ms);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -171,6 +172,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
     (frame.left_for, frame.rewired_after) = reader.first_of_later()?;
     frame.shares_rows = reader.flag();
     frame.strays = reader.field()?;
+    frame.held_ms = reader.field()?;
     frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -313,6 +315,7 @@ mod tests {
         let frame = Frame {
             id: 1,
             oldest: Instant::LONG_AGO,
+            held_ms: 29,
             missing: 3,
             lacks: 13,
             unreached: 4,
