@@ -17,6 +17,7 @@ mod schedules;
 mod shrink;
 mod steady;
 mod subject;
+mod times;
 mod trial;
 
 use std::ops::Range;

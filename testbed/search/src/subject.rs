@@ -7,6 +7,7 @@ use poletop_scenario::{PlantEvent, ProgramText, Quantity, Request, Roster, cells
 
 use crate::draws::Draws;
 use crate::remodel;
+use crate::times::Times;
 
 pub struct Subject {
     /// The model that was last deployed.
@@ -16,6 +17,8 @@ pub struct Subject {
     removed: Vec<Vec<String>>,
     editions: u32,
     pub is_second_edition: bool,
+    /// With none, its programs declare no lease, pace or age.
+    pub times: Option<Times>,
 }
 
 enum Kind {
@@ -49,6 +52,7 @@ impl Subject {
             removed: Vec::new(),
             editions: 0,
             is_second_edition: false,
+            times: None,
         }
     }
 
@@ -64,7 +68,14 @@ impl Subject {
         let grid = poletop_lakeshore::generate(size, draws.seed()).expect("these sizes can be built");
         let example =
             draws.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
-        Subject { grid, kind: Kind::Example(example), removed: Vec::new(), editions: 0, is_second_edition: false }
+        Subject {
+            grid,
+            kind: Kind::Example(example),
+            removed: Vec::new(),
+            editions: 0,
+            is_second_edition: false,
+            times: None,
+        }
     }
 
     /// May turn to programs that have lanes, states, timers, ranges or sweeps.
@@ -105,6 +116,10 @@ impl Subject {
         let text = match &self.kind {
             Kind::Random(world, write) => deployable(write(world, draws.seed())),
             Kind::Example(example) => example.edition(self.editions),
+        };
+        let text = match &mut self.times {
+            Some(times) => times.declare(text, draws),
+            None => text,
         };
         ProgramText { name: format!("edition-{}.rules", self.editions), text }
     }

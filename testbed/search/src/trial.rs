@@ -7,10 +7,11 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::ranges::{
-    STEADY, WITH_OVERRIDES, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field,
-    spares_nothing,
+    STEADY, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, WITH_TIMES, has_commands, has_long_absences, has_overrides,
+    is_frantic, is_in_the_field, spares_nothing,
 };
 use crate::subject::Subject;
+use crate::times::{Times, longer_to_converge};
 use crate::{absences, field, overrides};
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
@@ -55,9 +56,10 @@ impl Trial {
         if spares_nothing(seed) {
             subject.widen(draws);
         }
-        if crate::ranges::WITH_COMMANDS.contains(&seed) {
+        if has_commands(seed) {
             subject.command();
         }
+        subject.times = WITH_TIMES.contains(&seed).then(|| Times::new(draws));
         let program = subject.program(draws);
         let mut scenario = Scenario {
             seed,
@@ -94,6 +96,9 @@ impl Trial {
             (0..count).for_each(|_| field::add_fault(moment(&scenario, draws), &mut scenario, draws));
         }
         crate::radios::set_conditions(&mut scenario, temper, draws);
+        if let Some(times) = &subject.times {
+            times.stretch(&mut scenario, draws);
+        }
         add_lull(&mut scenario);
         // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
         match (temper, seed % 10) {
@@ -106,7 +111,7 @@ impl Trial {
             absences::add(&mut scenario, &mut subject, &faults, draws);
             add_lull(&mut scenario);
         }
-        if temper == Temper::Rough && WITH_OVERRIDES.contains(&seed) {
+        if temper == Temper::Rough && has_overrides(seed) {
             overrides::add(&mut scenario, &mut subject, &faults, draws);
         }
         if temper == Temper::Rough && WITH_SCHEDULES.contains(&seed) {
@@ -117,6 +122,9 @@ impl Trial {
                 WITH_SCHEDULED_FAILSAFES.contains(&seed),
                 draws,
             );
+        }
+        if let Some(times) = &subject.times {
+            times.slow_the_meters(&mut scenario);
         }
         crate::attachments::declare(&mut scenario, draws);
         Trial { scenario, temper, may_be_refused: subject.is_second_edition || WITH_SCHEDULES.contains(&seed) }
@@ -232,4 +240,7 @@ pub fn add_lull(scenario: &mut Scenario) {
     let healed = ends.fold(scenario.length, Duration::max) + Duration::from_millis(250);
     scenario.add(healed, Happening::Plant(PlantEvent::Freeze { lasting: None }));
     scenario.length = healed + LULL;
+    if WITH_TIMES.contains(&scenario.seed) {
+        scenario.length += longer_to_converge(scenario);
+    }
 }
