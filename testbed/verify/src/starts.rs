@@ -142,7 +142,7 @@ impl<'a> Start<'a> {
         let (mut numbers, mut served_at) = (FxHashMap::default(), traces.served_at.iter().copied());
         for (place, (offset, trace)) in traces.since(0).enumerate() {
             match trace {
-                Trace::Started { part, plan, revision, inputs, outputs } => {
+                Trace::Started { part, plan, revision, inputs, outputs, .. } => {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
                     let fresh = inputs.iter().map(|input| ages.fresh(revision, &input.name)).collect();
                     let inputs = inputs.into_iter().map(|input| (series(&input), input)).map(|(a, b)| (b, a)).collect();
@@ -155,6 +155,7 @@ impl<'a> Start<'a> {
                     let (part, parts_before) = (part as u32, start.parts.len() as u32);
                     start.choices.insert(choice, Choice { part, parts_before, offset, lanes: OnceLock::new() });
                 }
+                Trace::Claimed { .. } => {}
                 Trace::Answered { answer, lane, parent } => drop(start.answers.insert(answer, Answer { lane, parent })),
                 Trace::Served { part, host, answer, expires, mut outputs } => {
                     let at = served_at.next().unwrap_or(time(expires));

@@ -150,7 +150,7 @@ impl Gateway {
         {
             self.hosts.outputs_since = assignment.revision;
         }
-        self.devices.follow(&assignment, out);
+        self.devices.follow(&assignment, deadline, out);
         let before =
             self.assignment.as_ref().map_or(Revision(assignment.revision.0.saturating_sub(1)), |it| it.revision);
         let was_serving = |device: &_| self.permits.rights.to(device, before, out) == Right::Write;

@@ -46,10 +46,10 @@ impl Devices {
     }
 
     /// Takes up the outputs and states of a new assignment.
-    pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
-        let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
-        self.outputs.follow(outputs(), (assignment.revision, &assignment.dropped), out.now);
-        self.states.follow(assignment.revision, outputs().map(|(_, output)| output), &assignment.drops, out);
+    pub fn follow(&mut self, assignment: &Assignment, deadline: Instant, out: &mut Outside) {
+        let outputs = assignment.duties.iter().flat_map(|duty| duty.outputs.iter());
+        self.outputs.follow_assignment(assignment, deadline, out.now);
+        self.states.follow(assignment.revision, outputs, &assignment.drops, out);
         self.wiring.follow(&assignment.duties, out.now);
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(&assignment.duties, out.now);

@@ -50,6 +50,6 @@ impl Lifted {
     }
 
     fn bounded<'a>(&self, outputs: &'a Outputs) -> impl Iterator<Item = &'a Port> {
-        outputs.ports().iter().filter(|port| self.piece.bounds(&port.device, &port.name))
+        outputs.ports().iter().filter(|port| self.piece.bounds(&port.device, &port.name)).flat_map(Port::with_claimants)
     }
 }

@@ -137,7 +137,14 @@ impl Computation {
     /// The part must be [sound](poletop_engine::is_sound).
     pub fn new(part: Arc<Part>, memory: Memory, node: &mut impl Node) -> Computation {
         let (number, plan, revision, depth) = (node.next_number(), part.plan, part.revision, part.depth);
-        node.trace(|| Trace::Started { part: number, plan, revision, inputs: Vec::new(), outputs: Vec::new() });
+        node.trace(|| Trace::Started {
+            part: number,
+            program: Default::default(),
+            plan,
+            revision,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+        });
         let below = Below::of_part(&part);
         let rules = Rules {
             depth,

@@ -421,6 +421,10 @@ impl FieldGateway {
                 poletop_record::make_room(&mut traces.served_at, 1);
                 traces.served_at.push(now);
             }
+            Trace::Claimed { at, claim, .. } => {
+                *at = Instant(now.0 as i64);
+                claim.iter_mut().for_each(|claim| convert(&mut claim.expires));
+            }
             _ => {}
         }
         traces.push(&trace);

@@ -66,7 +66,14 @@ impl Story {
     /// Before the first round. The inputs and outputs are those of the gateway `a`.
     pub fn begin(program: &str, inputs: Vec<Input>, outputs: Vec<Output>) -> Story {
         let started = |inputs, outputs| {
-            vec![Trace::Started { part: 0, plan: PlanName(1), revision: Revision(1), inputs, outputs }]
+            vec![Trace::Started {
+                part: 0,
+                program: Default::default(),
+                plan: PlanName(1),
+                revision: Revision(1),
+                inputs,
+                outputs,
+            }]
         };
         let (a, b) = (started(inputs, outputs), started(vec![input("level", device("bus", "b"), 0)], Vec::new()));
         let (pole, head) = (started(Vec::new(), Vec::new()), started(Vec::new(), Vec::new()));

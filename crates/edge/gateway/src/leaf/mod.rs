@@ -93,6 +93,7 @@ impl Leaf {
             (*plan, *revision, duty.timing, Channel { tree: duty.tree, child: duty.position });
         out.trace(|| Trace::Started {
             part: number,
+            program: duty.program.clone(),
             plan,
             revision,
             inputs: inputs.to_vec(),

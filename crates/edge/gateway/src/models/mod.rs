@@ -18,7 +18,7 @@ use poletop_protocol::timing::LONGEST_LEASE;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::grant::Grant;
-use crate::outputs::{Offer, Outputs, Taken};
+use crate::outputs::{Offer, Outputs, PortId, Taken};
 use crate::outside::Outside;
 use crate::trail::Route;
 use crate::{Instant, Saved};
@@ -57,7 +57,7 @@ fn outside(now: Instant, saved: Saved) -> Outside {
 /// Offers the only output a command from a whole answer that has only the gateway's own readings. Says whether it was taken.
 fn offer(
     outputs: &mut Outputs,
-    how: fn(&mut Outputs, usize, &Offer, &mut Outside) -> Taken,
+    how: fn(&mut Outputs, PortId, &Offer, &mut Outside) -> Taken,
     (kind, command): (&OutputKind, Command),
     (revision, oldest): (Revision, Instant),
     out: &mut Outside,
@@ -97,7 +97,7 @@ fn offer(
         deadline: Instant::NEVER,
         is_being_delivered: false,
     };
-    let is_taken = !matches!(how(outputs, 0, &offer, out), Taken::Not(_));
+    let is_taken = !matches!(how(outputs, 0.into(), &offer, out), Taken::Not(_));
     outputs.forget_what_decides_nothing();
     is_taken
 }

@@ -9,8 +9,9 @@ use poletop_protocol::Reason;
 use poletop_protocol::timing::{REPEAT, TICK};
 
 use super::claim::{self, Change, Claim};
+use super::claimants::Claimant;
 use super::returning::Standing;
-use super::{Outputs, Port, Right};
+use super::{Outputs, Port, PortId, Right};
 use crate::grant::Grant;
 use crate::trail::{Route, Step};
 use crate::whole::Tightness;
@@ -77,14 +78,15 @@ impl Wait {
 
 impl Outputs {
     /// `standing` is as [`Outputs::hear`] has just found it.
-    pub(super) fn decide(&self, port: usize, offer: &Offer, standing: Standing, now: Instant) -> Decision {
-        let (port, grant) = (&self.ports[port], &offer.grant);
+    pub(super) fn decide(&self, port: PortId, offer: &Offer, standing: Standing, now: Instant) -> Decision {
+        let (output, port, grant) = (&self.ports[port.own()], &self.ports[port], &offer.grant);
         let wait = (port.awaits_a_timer(offer, now))
             .or_else(|| self.has_no_authority(port, offer).map(Wait::because))
             .or_else(|| port.stays_with_an_older_plan(offer, now))
             .or_else(|| port.is_out_of_order(offer))
             .or_else(|| port.hopes_for_a_gateway(offer, now))
             .or_else(|| port.lets_plans_take_turns(offer, now))
+            .or_else(|| port.waits_for_other_programs(output, offer, now))
             .or_else(|| port.unusable(grant, now).map(Wait::because))
             .or_else(|| port.lacks_a_save(offer, standing, &self.saves, now).map(Wait::because))
             .or_else(|| self.rests_on_replaced_rows(port, offer, now))
@@ -225,6 +227,15 @@ impl Port {
         let for_an_earlier = |until: Instant| Wait::until(until.min(self.last_moment()), Reason::EarlierPlansTurn, now);
         let for_a_later = |until: Instant| Wait::until(until.min(self.last_moment() + BLINK), Reason::MakingWay, now);
         skipped.and_then(for_an_earlier).or(awaited.and_then(for_a_later))
+    }
+
+    /// One program's new plan loosens nothing until the others have had their turn at all that was saved by then. The output would
+    /// otherwise have, for a moment, a value that no revision gives.
+    fn waits_for_other_programs(&self, output: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
+        let is_behind =
+            |other: &Claimant| !std::ptr::eq(&other.port, self) && other.is_behind(offer.grant.revision, now);
+        let must_wait = output.claimants.iter().any(is_behind) && self.is_loosened_by(offer, now);
+        Wait::until(offer.deadline.min(now + TICK), Reason::EarlierPlansTurn, now).filter(|_| must_wait)
     }
 
     /// Why the answer is of no use to it, whatever that gives.

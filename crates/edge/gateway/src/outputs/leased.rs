@@ -8,6 +8,7 @@ use poletop_protocol::report::Claimed;
 use poletop_protocol::timing::PATIENCE;
 
 use super::claim::{self, Change, Claim, Setting};
+use super::claimants::Membership;
 use super::writer::Term;
 use super::{Port, Right};
 use crate::outside::Outside;
@@ -22,7 +23,7 @@ impl Port {
             Change::Write(Setting { value, source, lease, revision, host }) => {
                 let write = self.writer.numbered((value, source), (revision, host), Term::Lease(lease));
                 self.held.end(&self.writer, out);
-                out.counters.writes += 1;
+                out.counters.writes += self.writer.weight();
                 self.writer.send(write, out);
             }
         }
@@ -39,7 +40,9 @@ impl Port {
 
     /// One for each program. The value of the first is in force, as far as overrides allow.
     pub fn claims(&self, now: Instant) -> Vec<Claimed> {
-        Vec::from_iter(self.claimed(&ProgramName::MAIN, now))
+        let Some(winner) = self.winner() else { return Vec::from_iter(self.claimed(&ProgramName::MAIN, now)) };
+        let others = self.claimants.iter().filter(|it| it.program != winner.program && it.standing != Membership::Gone);
+        [winner].into_iter().chain(others).filter_map(|it| it.port.claimed(&it.program, now)).collect()
     }
 
     fn claimed(&self, program: &ProgramName, now: Instant) -> Option<Claimed> {
@@ -84,6 +87,9 @@ impl Port {
             }
             return;
         }
+        if self.is_merging() {
+            return;
+        }
         let can_wait = self.floor > last.revision && allowed.includes(last.value) && allowed.includes(lease.failsafe);
         if (last.source == Source::Lapse || can_wait) && newest.is_some_and(|(newest, _)| newest > last.revision) {
             // It is about to be given that plan's fail-safe.
@@ -108,8 +114,9 @@ impl Port {
             Right::Failsafe => self.fail_safe_unnumbered(revision, failsafe, out),
             Right::IfVacant if self.writer.if_vacant != Some(bounded) => {
                 self.writer.if_vacant = Some(bounded);
-                out.actions.push_back(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)));
+                self.writer.tell(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)), out);
             }
+            Right::Write if self.is_merging() => {}
             Right::Write if saves.is_early(revision) && self.would_have_a_looser_failsafe(failsafe) => {}
             Right::Write if revision >= self.floor && out.has_come(self.unspoken_from(bounded)) => {
                 // A later plan's fail-safe would shut out that plan's answers. But a thief may have sealed one from before a revocation.
@@ -161,11 +168,12 @@ impl Port {
         let may_raise = out.permit_number.is_some() || *self.name != *LIMIT;
         // A settled value may be beyond what a schedule or a state now allows.
         let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
-        out.actions.push_back(match write.clone() {
+        let action = match write.clone() {
             write if !is_narrowed => Action::EndLease { write, may_raise },
             write if !may_raise => Action::WriteUnlessHigher(write),
             write => Action::Write(write),
-        });
+        };
+        self.writer.tell(action, out);
         self.writer.note_sent(write);
     }
 }

@@ -110,7 +110,7 @@ impl Port {
         let is_over = self.last().is_some_and(|last| last.source == Source::Lapse) && !self.bounding.is_overridden();
         if self.writer.if_vacant.take().is_some() || is_over && !std::mem::replace(&mut self.writer.is_left_alone, true)
         {
-            out.actions.push_back(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() });
+            self.writer.tell(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() }, out);
         }
     }
 }

@@ -6,7 +6,7 @@ use poletop_protocol::{Reason, Remote};
 
 use super::decision::{Decision, Offer, Wait};
 use super::returning::Standing;
-use super::{Basis, Outputs, Port};
+use super::{Basis, Outputs, Port, PortId};
 use crate::outside::Outside;
 use crate::{Instant, Source};
 
@@ -21,7 +21,7 @@ pub enum Taken {
 
 impl Outputs {
     /// Decides what to do with a command, and does that.
-    pub fn offer(&mut self, port: usize, offer: &Offer, out: &mut Outside) -> Taken {
+    pub fn offer(&mut self, port: PortId, offer: &Offer, out: &mut Outside) -> Taken {
         let standing = self.hear(port, offer, out.now);
         let decision = self.decide(port, offer, standing, out.now);
         self.ports[port].carry_out(decision, offer, standing, out)
@@ -29,7 +29,7 @@ impl Outputs {
 
     /// The same with no decision, to show that a model would notice.
     #[cfg(test)]
-    pub fn force(&mut self, port: usize, offer: &Offer, out: &mut Outside) -> Taken {
+    pub fn force(&mut self, port: PortId, offer: &Offer, out: &mut Outside) -> Taken {
         let decision = self.ports[port].acceptance(offer, out.now);
         self.ports[port].carry_out(decision, offer, Standing::OUT_OF_SERVICE, out)
     }
@@ -41,23 +41,32 @@ impl Outputs {
     }
 
     /// Notes that hosts answer for the output, whatever becomes of this answer.
-    fn hear(&mut self, port: usize, Offer { kind, command, grant, .. }: &Offer, now: Instant) -> Standing {
+    fn hear(&mut self, port: PortId, offer @ Offer { kind, command, grant, .. }: &Offer, now: Instant) -> Standing {
         let port = &mut self.ports[port];
         if !port.right.covers(kind) || grant.revision < port.floor {
             return Standing::OUT_OF_SERVICE;
+        }
+        if port.writer.unmerged.is_some() && port.is_loosened_by(offer, now) {
+            port.loosens_under = port.loosens_under.max(grant.revision);
         }
         port.catch_up((command, grant), &self.saves, &mut self.clearance, now)
     }
 
     /// The command is now the one in force. Its cut can be traced from `answer`.
-    pub fn note_obeyed(&mut self, port: usize, offer: &Offer, answer: Remote) {
+    pub fn note_obeyed(&mut self, port: PortId, offer: &Offer, answer: Remote) {
         let port = &mut self.ports[port];
         let command = port.within_bounds(offer).clone();
         port.obeyed = Some(Obeyed { command, revision: offer.grant.revision, answer: Some(answer) });
     }
 
     /// Under this plan the output is offered nothing, for a reason that will soon be out of date.
-    pub fn note_no_offer(&mut self, port: usize, reason: Reason, revision: Revision, (now, until): (Instant, Instant)) {
+    pub fn note_no_offer(
+        &mut self,
+        port: PortId,
+        reason: Reason,
+        revision: Revision,
+        (now, until): (Instant, Instant),
+    ) {
         let port = &mut self.ports[port];
         if port.takes(revision) && port.basis.expires <= now && port.held_back(now).is_none() {
             port.held_back = Some((HeldBack { command: None, revision, reason }, until));

@@ -11,8 +11,8 @@ use poletop_plan::permit::{InForce, Permit, PermitRequest, SealedPermits, SentCo
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
     Assignments, Contact, DeviceName, Dropped, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind,
-    Part, PlanName, Revision, SealedAssignment, Shape, SharesName, Signatures, SignedRevocation, Slice, Timing,
-    TreeName,
+    Part, PlanName, ProgramName, Revision, SealedAssignment, Shape, SharesName, Signatures, SignedRevocation, Slice,
+    Timing, TreeName,
 };
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
@@ -118,6 +118,9 @@ pub struct Plan {
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     pub dropped: Vec<Dropped>,
+    pub program: ProgramName,
+    /// The plans of other programs, which stay as they are.
+    pub beside: Vec<Plan>,
     pub revocations: Vec<SignedRevocation>,
     pub drops: Drops,
     /// All of its manifest but the slice.
@@ -138,6 +141,8 @@ impl Plan {
             inputs,
             outputs,
             dropped,
+            program: ProgramName::MAIN,
+            beside: Vec::new(),
             revocations,
             drops,
             saves: no_saves(),
@@ -159,7 +164,7 @@ impl Plan {
         Manifest { slices: vec![Revision(self.revision)], ..self.saves.clone() }.seal(seal_of(self.sealer))
     }
 
-    pub fn sealed(&self) -> SealedAssignment {
+    fn part(&self) -> Option<Arc<Part>> {
         let (revision, (shape, _)) =
             (Revision(self.revision), Shape::of(crate::relay::circuit(&self.inputs, &self.outputs)));
         let (inputs, outputs) = (self.inputs[..].into(), self.outputs[..].into());
@@ -173,6 +178,7 @@ impl Plan {
             shares: SharesName(0),
         };
         let part = Part {
+            program: self.program.clone(),
             plan: PlanName(self.revision),
             tree: TreeName(self.revision),
             revision,
@@ -181,17 +187,22 @@ impl Plan {
             shapes: vec![shape],
             ..Part::default()
         };
+        (!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part))
+    }
+
+    pub fn sealed(&self) -> SealedAssignment {
+        let revision = Revision(self.revision);
         let (hosts, contacts) =
             self.hosts.iter().map(|name| (id(name), Contact { address: self.address.into(), ..contact(name) })).unzip();
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
         let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
-        let parts = Vec::from_iter((!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part)));
+        let parts = Vec::from_iter(self.beside.iter().chain([self]).filter_map(Plan::part));
         let (dropped, drops) = ([(self.gateway.into(), self.dropped.clone())].into(), self.drops.clone());
         let slice = Slice {
             label,
             parts,
             dropped,
-            merges_claims: false,
+            merges_claims: !self.program.is_main() || !self.beside.is_empty(),
             neighbours,
             keeps,
             keepers,

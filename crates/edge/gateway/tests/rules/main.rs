@@ -13,6 +13,7 @@ mod leases;
 mod moves;
 mod overload;
 mod overrides;
+mod programs;
 mod questions;
 mod reasons;
 mod relay;
