@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 pub struct Timing {
     lease_ms: u32,
     pace_ms: u32,
+    is_watched: bool,
 }
 
 /// Why a lease and a pace cannot be declared.
@@ -25,9 +26,7 @@ pub enum UnfitTiming {
 
 impl Timing {
     /// That of a program that declares neither: no setpoint outlasts its oldest reading by more than 2 s, and each sample may move it.
-    pub const USUAL: Timing = Timing { lease_ms: 2_000, pace_ms: 200 };
-    /// What serves all plans at once goes by this.
-    pub const LONGEST: Timing = Timing::USUAL;
+    pub const USUAL: Timing = Timing { lease_ms: 2_000, pace_ms: 200, is_watched: false };
     /// The leases that a program may declare.
     pub const LEASES: RangeInclusive<Duration> = Timing::USUAL.promised_age()..=Duration::from_secs(3_600);
 
@@ -44,7 +43,7 @@ impl Timing {
         if !Timing::paces(lease).contains(&pace) {
             return Err(UnfitTiming::Pace);
         }
-        Ok(Timing { lease_ms: lease.as_millis() as u32, pace_ms: pace.as_millis() as u32 })
+        Ok(Timing { lease_ms: lease.as_millis() as u32, pace_ms: pace.as_millis() as u32, is_watched: false })
     }
 
     /// At the usual pace. A lease that is out of range counts as the nearest in range.
@@ -67,6 +66,26 @@ impl Timing {
     pub const fn pace(self) -> Duration {
         Duration::from_millis(self.pace_ms as u64)
     }
+
+    /// How much longer its lease is than the usual.
+    pub fn beyond_usual(self) -> Duration {
+        self.lease() - Timing::USUAL.lease()
+    }
+
+    /// Whether the next renewal may be too far off for anything to wait for.
+    pub const fn is_long(self) -> bool {
+        self.lease_ms > Timing::USUAL.lease_ms
+    }
+
+    /// For a scope in which a timer depends on another gateway. A frame has only the last few seconds of the past, and no timer may miss a dip.
+    pub const fn watched(self) -> Timing {
+        Timing { is_watched: self.is_long(), ..self }
+    }
+
+    /// What frames are sent and given up by. In a [watched](Timing::watched) scope only setpoints have the longer lease.
+    pub const fn of_frames(self) -> Timing {
+        if self.is_watched { Timing { lease_ms: Timing::USUAL.lease_ms, is_watched: false, ..self } } else { self }
+    }
 }
 
 impl Default for Timing {
@@ -77,16 +96,19 @@ impl Default for Timing {
 
 /// What each has beyond the usual, so that the usual takes one byte.
 impl From<Timing> for u64 {
-    fn from(Timing { lease_ms, pace_ms }: Timing) -> u64 {
-        u64::from(pace_ms - Timing::USUAL.pace_ms) << 32 | u64::from(lease_ms - Timing::USUAL.lease_ms)
+    fn from(Timing { lease_ms, pace_ms, is_watched }: Timing) -> u64 {
+        let (lease, pace) = (lease_ms - Timing::USUAL.lease_ms, pace_ms - Timing::USUAL.pace_ms);
+        u64::from(pace) << 32 | u64::from(lease) << 1 | u64::from(is_watched)
     }
 }
 
 /// Any number gives a timing that could have been declared.
 impl From<u64> for Timing {
     fn from(packed: u64) -> Timing {
-        let Timing { lease_ms, pace_ms } = Timing::promising_ms(Timing::USUAL.lease_ms.saturating_add(packed as u32));
-        Timing { lease_ms, pace_ms: pace_ms.saturating_add((packed >> 32) as u32).min(lease_ms / 4) }
+        let leased = Timing::promising_ms(Timing::USUAL.lease_ms + (packed as u32 >> 1));
+        let pace_ms = leased.pace_ms.saturating_add((packed >> 32) as u32).min(leased.lease_ms / 4);
+        let paced = Timing { pace_ms, ..leased };
+        if packed & 1 == 1 { paced.watched() } else { paced }
     }
 }
 
@@ -109,8 +131,8 @@ mod tests {
     fn a_timing_travels_unchanged_and_no_bytes_give_one_that_is_out_of_bounds() {
         for (lease_ms, pace_ms) in [(2_000, 200), (2_000, 500), (60_000, 2_000), (3_600_000, 900_000)] {
             let timing = declared(lease_ms, pace_ms).unwrap();
-            assert_eq!(Timing::from(u64::from(timing)), timing);
+            assert_eq!([timing, timing.watched()].map(|it| Timing::from(u64::from(it))), [timing, timing.watched()]);
         }
-        assert_eq!(Ok(Timing::from(u64::MAX)), declared(3_600_000, 900_000));
+        assert_eq!(Ok(Timing::from(u64::MAX)), declared(3_600_000, 900_000).map(Timing::watched));
     }
 }

@@ -101,6 +101,8 @@ impl<'a> Lowering<'a> {
             shares,
         };
         let timing = self.ground.skeleton.program.timing;
+        let is_watched = locals.iter().any(|it| it.to_parent.iter().chain(&it.from_parent).any(|it| it.is_timed));
+        let timing = if is_watched { timing.watched() } else { timing };
         let wanted = scope.last_wanted();
         let known_by =
             TreeName(hash(&(&self.names[self.ground.family(wanted).relation], self.ground.show_key(wanted))));

@@ -182,7 +182,7 @@ impl Parts {
         let long: BTreeSet<_> =
             self.slots.values().filter(|slot| slot.is_older_than(LONG_OVERLAP, now)).map(Slot::version).collect();
         let is_over = |_: &Channel, slot: &mut Slot| {
-            let is_unused = slot.running.as_ref().is_none_or(|running| running.is_deserted(now));
+            let is_unused = slot.running.as_ref().is_none_or(|running| running.is_quiet(now));
             let (site, revision) = slot.version();
             let may_stay_long = || {
                 let older = long.range((site, Revision(0))..(site, revision));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::Revision;
+use poletop_plan::{Revision, Timing};
 
 use crate::Instant;
 
@@ -21,4 +21,12 @@ pub struct Grant<'a> {
     /// The same, of the time at which they were really measured, if the output could depend on one that is held.
     pub measured: Instant,
     pub expires: Instant,
+    pub timing: Timing,
+}
+
+impl Grant<'_> {
+    /// When the oldest reading of that host's answer, or behind the command, was taken.
+    pub fn dated(&self) -> Instant {
+        self.expires - self.timing.lease()
+    }
 }

@@ -148,7 +148,7 @@ impl Computation {
         let below = Below::of_part(&part);
         let rules = Rules {
             depth,
-            timing: part.timing,
+            timing: part.timing.of_frames(),
             circuit: part.circuit.clone(),
             has_own_lane: depth == 0 || below.iter().any(|below| below.sends_in(depth)),
             below,
@@ -166,7 +166,7 @@ impl Computation {
         let (is_local, has_own_lane) = devices::find_local(duty, &circuit);
         let rules = Rules {
             depth: duty.depth,
-            timing: duty.timing,
+            timing: duty.timing.of_frames(),
             circuit: Arc::new(circuit),
             below: vec![Below::of_duty(duty)],
             has_own_lane,

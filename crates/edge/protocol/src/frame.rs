@@ -192,8 +192,12 @@ impl Frame {
 
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.
     pub fn has_moved_from(&self, old: &Frame) -> bool {
-        (&self.stirs, self.missing, self.lacks_the_living, &self.premature)
-            != (&old.stirs, old.missing, old.lacks_the_living, &old.premature)
+        self.missing != old.missing || self.has_stirred_since(old)
+    }
+
+    /// The same, however many gateways each lacks.
+    pub fn has_stirred_since(&self, old: &Frame) -> bool {
+        (&self.stirs, self.lacks_the_living, &self.premature) != (&old.stirs, old.lacks_the_living, &old.premature)
             || self.strays != old.strays
             || self.stirs_since(old).any(|stir| stir != Stir::default())
     }

@@ -3,10 +3,11 @@
 //! A gateway's stamps never fall. So if every stamp of one cut is above all of another's, it has no older frame of any gateway.
 //! That holds however wrong the clocks are. Each is put forward to the highest stamp that it hears of only so that such proofs come soon.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
-use crate::timing::LONGEST_LEASE;
 
 /// The least and the greatest of a cut, in hundredths of a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,9 +50,8 @@ impl LogicalClock {
     }
 
     /// There is none while a frame of the gateway's last start could still be used, since that may have a higher.
-    pub fn stamp(&self, now: Instant) -> Option<Stamps> {
-        (now - self.started > LONGEST_LEASE)
-            .then(|| Stamps { least: self.elapsed(now).saturating_add(self.ahead), spread: 0 })
+    pub fn stamp(&self, lease: Duration, now: Instant) -> Option<Stamps> {
+        (now - self.started > lease).then(|| Stamps { least: self.elapsed(now).saturating_add(self.ahead), spread: 0 })
     }
 
     pub fn hear(&mut self, stamps: Option<Stamps>, now: Instant) {
@@ -64,13 +64,15 @@ mod tests {
     use super::*;
     use crate::timing::TICK;
 
+    const LEASE: Duration = poletop_plan::Timing::USUAL.lease();
+
     #[test]
     fn a_gateway_that_has_restarted_stamps_nothing_for_a_lease_and_then_keeps_up_with_the_others() {
-        let restarted = Instant(0) + LONGEST_LEASE * 100;
+        let restarted = Instant(0) + LEASE * 100;
         let (old, mut new) = (LogicalClock::new(Instant(0)), LogicalClock::new(restarted));
-        new.hear(old.stamp(restarted), restarted + TICK);
+        new.hear(old.stamp(LEASE, restarted), restarted + TICK);
         let cut = |ticks: u32| {
-            Stamps::of([&old, &new].into_iter().map(|it| it.stamp(restarted + LONGEST_LEASE + TICK * ticks)))
+            Stamps::of([&old, &new].into_iter().map(|it| it.stamp(LEASE, restarted + LEASE + TICK * ticks)))
         };
         assert_eq!(cut(0), None);
         assert_eq!([1, 2, 3].map(|ticks| cut(ticks).unwrap().are_after(cut(1).unwrap())), [false, false, true]);

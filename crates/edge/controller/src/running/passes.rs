@@ -65,7 +65,12 @@ impl Running {
         if self.is_in_use(out.now) {
             let rhythm = match &self.parent {
                 Some(parent) => parent.rhythm_below(&out.links),
-                None => Some(Rhythm::at_root(self.part.timing, self.host.ways(), Some(self.host.rhythm()), out.now)),
+                None => Some(Rhythm::at_root(
+                    self.part.timing.of_frames(),
+                    self.host.ways(),
+                    Some(self.host.rhythm()),
+                    out.now,
+                )),
             };
             if let Some(rhythm) = rhythm {
                 self.host.set_rhythm(rhythm);

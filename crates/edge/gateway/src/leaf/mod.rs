@@ -6,6 +6,7 @@
 //!
 //! This file has the leaf's life and its edge. `running` has its rules, between `reading` and `obeying`.
 
+mod drift;
 mod fallback;
 mod obeying;
 mod reading;
@@ -25,7 +26,7 @@ use poletop_protocol::leaf::Values;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{SOONEST, TICK};
+use poletop_protocol::timing::{PATIENCE, SOONEST, TICK};
 use running::{Answer, Running, Served};
 
 use crate::devices::Devices;
@@ -78,6 +79,11 @@ impl Charge {
     fn lease(&self) -> Duration {
         self.duty.timing.lease()
     }
+
+    /// Whether the scope's next beat may be too far off to wait for.
+    fn has_rare_answers(&self) -> bool {
+        self.duty.timing.of_frames().is_long()
+    }
 }
 
 impl Leaf {
@@ -91,6 +97,7 @@ impl Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
         let (plan, revision, timing, channel) =
             (*plan, *revision, duty.timing, Channel { tree: duty.tree, child: duty.position });
+        out.links.date_frames_for(timing.of_frames().lease());
         out.trace(|| Trace::Started {
             part: number,
             program: duty.program.clone(),
@@ -256,6 +263,10 @@ impl Leaf {
         if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);
         }
+        // Else each gateway of a large scope would ask every host, whenever any other was given up.
+        if self.charge.has_rare_answers() && self.running.as_ref().is_some_and(|it| !it.is_held_back) {
+            self.edge.be_content();
+        }
     }
 
     fn note_refusal(&mut self, Heard { frame, came, .. }: &Heard) {
@@ -263,7 +274,7 @@ impl Leaf {
             None => TICK / 2,
             Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,
             // A twin's answer is often only a sample behind, which is no reason to stir the whole scope while the lease is young.
-            Some(_) => self.charge.lease(),
+            Some(_) => PATIENCE,
         };
         let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + self.charge.lease() / 2);
         self.refused = self.refused.or(self.awaits().map(|after| (latest.min(*came + patience), after)));
@@ -274,7 +285,10 @@ impl Leaf {
         self.running.as_ref()?.obedience.awaits_all()
     }
 
-    fn ask_for_what_is_awaited(&mut self, out: &mut Outside) {
+    fn ask_for_what_is_awaited(&mut self, outputs: &Outputs, out: &mut Outside) {
+        if let Some(after) = outputs.rows_awaited().filter(|_| self.charge.has_rare_answers()) {
+            self.edge.await_readings(after, &out.links);
+        }
         for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.refused) {
             if out.has_come(from) {
                 self.edge.await_readings(after, &out.links);
@@ -299,7 +313,7 @@ impl Leaf {
         let Charge { duty: Duty { inputs, .. }, as_of, started, .. } = &self.charge;
         let is_readable = out.has_come(devices.readable_from(inputs, *as_of, *started, out))
             && (self.edge.offered().is_some() || out.has_come(self.has_its_rows_from(devices, out)));
-        self.ask_for_what_is_awaited(out);
+        self.ask_for_what_is_awaited(&devices.outputs, out);
         let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
         let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };
         edge.set_retiring(!is_wanted);

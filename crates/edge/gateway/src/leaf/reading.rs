@@ -14,6 +14,7 @@ use poletop_protocol::{Frame, Places, Reading, Remote, Stir, Strays};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
+use super::drift::Drift;
 use crate::devices::Devices;
 use crate::outside::Outside;
 use crate::sensors::SensorId;
@@ -36,6 +37,7 @@ pub struct Reader {
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
     expires: Option<Instant>,
+    drift: Drift,
 }
 
 impl Reader {
@@ -48,6 +50,7 @@ impl Reader {
             steps: VecDeque::new(),
             editions: (0, 0),
             expires: None,
+            drift: Drift::default(),
         }
     }
 
@@ -82,6 +85,13 @@ impl Reader {
         self.steps.push_back((number, out.now, GatewayStep { parent, age_ms, readings: frame.rows.clone() }));
     }
 
+    /// The last frame's readings have gone up.
+    pub fn note_sent(&mut self, charge: &Charge) {
+        if let Some(last) = self.last.as_ref().filter(|_| charge.has_rare_answers()) {
+            self.drift.note_told(&last.rows);
+        }
+    }
+
     pub fn recall(&self, number: u64) -> Option<GatewayStep> {
         self.steps.iter().find(|it| it.0 == number).map(|(.., step)| step.clone())
     }
@@ -103,8 +113,9 @@ impl Reader {
         let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes]);
         if let Some(last) = &self.last {
             stirs.clone_from(&last.stirs);
-            news =
-                last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
+            let drifted = if charge.has_rare_answers() { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
+            let is_news = count_stirs(&charge.duty, (&last.rows, &rows), (bands, &drifted), &mut stirs);
+            news = last.news.wrapping_add(is_news.into());
             moves = last.moves.wrapping_add((stirs != last.stirs).into());
         }
         let ended = |input| devices.states.ended_as_of(input, charge.as_of, charge.started);
@@ -124,7 +135,7 @@ impl Reader {
             lacks_the_living,
             partial,
             strays,
-            made: devices.clock.stamp(now),
+            made: devices.clock.stamp(charge.duty.timing.of_frames().lease(), now),
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
             // Another gateway's clock may have counted half a percent more since then.
@@ -171,8 +182,14 @@ fn editions(devices: &Devices) -> (u64, u64) {
     (devices.sensors.edition + devices.timetables.edition, devices.states.edition)
 }
 
-/// Counts one for each lane in which a reading has come, gone or left its bands since the last frame. Says if there is any news.
-fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], stirs: &mut [Stir]) -> bool {
+/// Counts one for each lane in which a reading has come, gone, left its bands or drifted since the last frame. Says if there is any news.
+fn count_stirs(
+    duty: &Duty,
+    (last, new): (&Rows, &Rows),
+    (mut bands, drifted): (&[Band], &[usize]),
+    stirs: &mut [Stir],
+) -> bool {
+    let (inputs, mut word) = (&duty.inputs, 0);
     let widths = || inputs.iter().map(|input| input.columns.len());
     let mut steps: SmallVec<[Stir; 1]> = smallvec![Stir::default(); stirs.len()];
     for (input, (was, is)) in inputs.iter().zip(split_readings(last, widths()).zip(split_readings(new, widths()))) {
@@ -182,6 +199,8 @@ fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], st
             let band = own.get(at).copied().unwrap_or(Band::busy(was));
             is_news |= band.firm.contains(was) != band.firm.contains(is);
             has_moved |= is != was && !(band.calm.contains(is) && band.calm.contains(was));
+            has_moved |= input.lane < duty.depth && drifted.contains(&word);
+            word += 1;
         }
         let step = &mut steps[usize::from(input.lane)];
         step.news |= u8::from(is_news);

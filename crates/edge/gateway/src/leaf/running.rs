@@ -6,9 +6,10 @@
 use std::sync::Arc;
 
 use poletop_part::{Computation, Received, Sight, Unusable};
-use poletop_plan::{Band, NodeId};
+use poletop_plan::{Band, NodeId, OutputKind};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Rhythm;
+use poletop_protocol::timing::RETRY;
 use poletop_protocol::{Frame, Remote};
 
 use super::Charge;
@@ -38,6 +39,9 @@ pub struct Running {
     /// The site's bands that those were worked out from. `None` if they must be worked out again.
     allowed: Option<Vec<Band>>,
     has_joined: bool,
+    /// When the outputs were last given their commands, and whether any could not take its own.
+    served_at: Instant,
+    pub is_held_back: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,6 +85,8 @@ impl Running {
             bands: Vec::new(),
             allowed: None,
             has_joined: false,
+            served_at: Instant::LONG_AGO,
+            is_held_back: false,
         })
     }
 
@@ -105,6 +111,10 @@ impl Running {
         // Readings that a local output is waiting for count like any that have moved.
         let is_awaited =
             self.obedience.awaits_own.is_some_and(|after| (after..after + charge.lease()).contains(&frame.oldest));
+        // A timer counts only what it is shown, and no beat would come in time.
+        let has_a_timer =
+            || charge.duty.outputs.iter().any(|it| matches!(&it.kind, OutputKind::State(it) if it.is_timer()));
+        let is_awaited = is_awaited || charge.has_rare_answers() && out.now - self.served_at >= RETRY && has_a_timer();
         let stirred = match last {
             Some(last) if last.stirs == frame.stirs && last.strays == frame.strays && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
@@ -126,6 +136,7 @@ impl Running {
     pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) {
         if let Some((choice, _)) = self.computation.keep_choice(out) {
             self.reader.record(charge, choice, None, out);
+            self.reader.note_sent(charge);
         }
     }
 
@@ -161,7 +172,8 @@ impl Running {
             out.wake_by(self.moves_budget.ready_at());
             return served;
         }
-        self.stirred = Stirred::Not;
+        (self.stirred, self.served_at) = (Stirred::Not, out.now);
+        self.is_held_back &= !is_new;
         if answer.received.frame.oldest < out.time.lost_before {
             out.counters.late_answers += u64::from(is_new);
             return served;
@@ -223,7 +235,7 @@ impl Running {
             longest_hold_up: answer.rhythm.longest_hold_up(charge.duty.depth),
             expires: commands.cut.oldest.min(frame.oldest) + charge.lease(),
         };
-        let Outcome { obeyed, is_put_off, is_refused, .. } =
+        let Outcome { obeyed, is_put_off, is_refused, is_held_back, .. } =
             self.obedience.offer(charge, commands, &origin, devices, out);
         if cut == own {
             self.reader.record(charge, own.number, parent, out);
@@ -233,7 +245,9 @@ impl Running {
             let (part, host, expires) = (charge.number, answer.received.sender, origin.expires);
             out.trace(|| Trace::Served { part, host, answer: cut, expires, outputs: obeyed });
         }
-        if is_put_off {
+        self.is_held_back |= is_held_back;
+        // Under a long lease no other answer may come for a while.
+        if is_put_off || is_held_back && charge.duty.timing.is_long() {
             self.serve_again();
         }
         Ok(if is_refused { Served::Refused } else { Served::Taken })

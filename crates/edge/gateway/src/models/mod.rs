@@ -14,7 +14,6 @@ use std::hash::{Hash, Hasher};
 use poletop_plan::{Command, NodeId, OutputKind, Revision};
 use poletop_protocol::Frame;
 use poletop_protocol::link::{Links, Unsecured};
-use poletop_protocol::timing::LONGEST_LEASE;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::grant::Grant;
@@ -71,7 +70,8 @@ fn offer(
         shares_rows: false,
         oldest,
         measured: oldest,
-        expires: oldest + LONGEST_LEASE,
+        timing: poletop_plan::Timing::USUAL,
+        expires: oldest + poletop_plan::Timing::USUAL.lease(),
     };
     let (came, rewired_after) = (Instant::LONG_AGO, Revision(0));
     let offer = Offer {
@@ -83,7 +83,7 @@ fn offer(
             plan: revision,
             answer: &answer,
             came,
-            lease: LONGEST_LEASE,
+            lease: poletop_plan::Timing::USUAL.lease(),
             at: None,
             earliest_own: 0,
             added: None,
@@ -95,6 +95,7 @@ fn offer(
         short_until: Instant::NEVER,
         is_premature: false,
         deadline: Instant::NEVER,
+        news: 0,
         is_being_delivered: false,
     };
     let is_taken = !matches!(how(outputs, 0.into(), &offer, out), Taken::Not(_));

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Reason;
-use poletop_protocol::timing::{REPEAT, TICK};
+use poletop_protocol::timing::{PATIENCE, REPEAT, TICK};
 
 use super::claim::{self, Change, Claim};
 use super::claimants::Claimant;
@@ -45,6 +45,8 @@ pub struct Offer<'a> {
     pub deadline: Instant,
     /// Whether the site lacks gateways that are alive, and so may have yet to get this plan.
     pub is_being_delivered: bool,
+    /// The count of news among its readings.
+    pub news: u32,
 }
 
 pub enum Decision {
@@ -90,7 +92,8 @@ impl Outputs {
             .or_else(|| port.unusable(grant, now).map(Wait::because))
             .or_else(|| port.lacks_a_save(offer, standing, &self.saves, now).map(Wait::because))
             .or_else(|| self.rests_on_replaced_rows(port, offer, now))
-            .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because));
+            .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because))
+            .or_else(|| port.keeps_its_pace(offer, now));
         wait.map_or_else(|| port.acceptance(offer, now), Decision::Wait)
     }
 
@@ -207,6 +210,7 @@ impl Port {
     }
 
     /// A gateway that has just been given up may yet be heard, so what changes for want of it waits while the lease lasts.
+    /// No news moves the output meanwhile, so that is for 2 s at most.
     fn hopes_for_a_gateway(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let is_short = self.is_short(&offer.grant);
         let until = if offer.command == Command::Failsafe && (is_short || !offer.is_whole) {
@@ -216,6 +220,7 @@ impl Port {
         } else {
             return None;
         };
+        let until = until.min((self.waiting_since.unwrap_or(now) + PATIENCE).max(offer.deadline));
         Wait::until(until, if offer.is_whole { Reason::AwaitsAGateway } else { Reason::LacksTheLiving }, now)
     }
 
@@ -236,6 +241,16 @@ impl Port {
             |other: &Claimant| !std::ptr::eq(&other.port, self) && other.is_behind(offer.grant.revision, now);
         let must_wait = output.claimants.iter().any(is_behind) && self.is_loosened_by(offer, now);
         Wait::until(offer.deadline.min(now + TICK), Reason::EarlierPlansTurn, now).filter(|_| must_wait)
+    }
+
+    /// Under a slow pace, one leased value follows another no sooner than that, but for news. It is allowed a tenth, as answers are not evenly spaced.
+    fn keeps_its_pace(&self, Offer { kind, command, grant, news, .. }: &Offer, now: Instant) -> Option<Wait> {
+        let ((moved, last_news), pace) = (self.moved, grant.timing.pace());
+        let has_a_value = self.last().is_some_and(|last| last.deadline() > Some(now));
+        let is_a_move = has_a_value && command.setpoint().is_some() && self.is_changed_by(kind, command, now);
+        let is_news = (last_news, self.basis.revision) != (*news, grant.revision);
+        let until = (pace > TICK && is_a_move && !is_news).then(|| moved + pace * 9 / 10)?;
+        Wait::until(until.min(self.last_moment()), Reason::Paced, now)
     }
 
     /// Why the answer is of no use to it, whatever that gives.

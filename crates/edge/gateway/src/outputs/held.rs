@@ -99,6 +99,11 @@ impl Held {
         self.awaited
     }
 
+    /// Its next change will need readings from after this.
+    pub fn changed(&self) -> Instant {
+        self.changed
+    }
+
     /// Carries out an admitted command. Gives the version of the write that it made, renewed or let go.
     pub fn obey(
         &mut self,

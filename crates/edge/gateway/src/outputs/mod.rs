@@ -32,7 +32,7 @@ use held::Held;
 use leftovers::Dropping;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
-use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, ProgramName, Revision};
+use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, ProgramName, Revision, Timing};
 use poletop_protocol::history::Control;
 use poletop_protocol::report::{HeldBack, Obeyed};
 use poletop_protocol::timing::PATIENCE;
@@ -91,6 +91,10 @@ pub struct Port {
     /// A new output starts as if it had just had a whole answer, so that a plan which is still rolling out does not
     /// give it a needless fail-safe.
     pub basis: Basis,
+    /// When the first answer came that it has not taken since.
+    waiting_since: Option<Instant>,
+    /// When an answer last changed its value, and the count of news in that.
+    moved: (Instant, u32),
     pub reach: Reach,
     trail: Trail,
     turns: Turns,
@@ -123,6 +127,14 @@ pub struct Basis {
     /// How many gateways it lacked.
     pub missing: u32,
     pub expires: Instant,
+    timing: Timing,
+}
+
+impl Basis {
+    /// As [`Grant::dated`], or earlier.
+    pub fn dated(&self) -> Instant {
+        self.expires - self.timing.lease()
+    }
 }
 
 impl Outputs {
@@ -132,6 +144,11 @@ impl Outputs {
 
     pub fn ports(&self) -> &[Port] {
         &self.ports
+    }
+
+    /// Some output may be waiting for an answer that rests on the schedules' rows as they have been since then.
+    pub fn rows_awaited(&self) -> Option<Instant> {
+        self.saves.earliest_first_reading.filter(|&it| it < Instant::NEVER).max(self.clearance.awaited)
     }
 
     pub fn reach(&mut self, port: PortId) -> &mut Reach {
@@ -275,7 +292,7 @@ impl OfDevice for Port {
 
 impl Port {
     fn new(device: DeviceName, name: Arc<str>, number: u64, added: Instant) -> Port {
-        let basis = Basis { revision: Revision(0), missing: 0, expires: added + PATIENCE };
+        let basis = Basis { revision: Revision(0), missing: 0, expires: added + PATIENCE, timing: Timing::USUAL };
         Port {
             writer: Writer::new(device.clone(), name.clone(), number),
             device,
@@ -289,6 +306,8 @@ impl Port {
             shares_rows: false,
             floor: Revision(0),
             moved_to: None,
+            waiting_since: None,
+            moved: (Instant::LONG_AGO, 0),
             basis,
             reach: Reach::default(),
             trail: Trail::default(),

@@ -37,7 +37,10 @@ impl Outputs {
     /// So that a model has fewer states. Its answers are all in order.
     #[cfg(test)]
     pub fn forget_what_decides_nothing(&mut self) {
-        self.ports.iter_mut().for_each(|port| (port.held_back, port.trail) = (None, crate::trail::Trail::default()));
+        self.ports.iter_mut().for_each(|port| {
+            (port.held_back, port.trail) = (None, crate::trail::Trail::default());
+            (port.waiting_since, port.moved) = (None, (Instant::LONG_AGO, 0));
+        });
     }
 
     /// Notes that hosts answer for the output, whatever becomes of this answer.
@@ -49,6 +52,7 @@ impl Outputs {
         if port.writer.unmerged.is_some() && port.is_loosened_by(offer, now) {
             port.loosens_under = port.loosens_under.max(grant.revision);
         }
+        port.waiting_since.get_or_insert(now);
         port.catch_up((command, grant), &self.saves, &mut self.clearance, now)
     }
 
@@ -103,6 +107,9 @@ impl Port {
             }
         };
         let has_moved = is_a_change || self.last().map(|last| last.version) != before;
+        if is_a_change {
+            self.moved = (out.now, offer.news);
+        }
         if let Some(step) = step.filter(|_| has_moved && (offer.kind.failsafe().is_some() || version.is_some())) {
             self.trail.follow(step, offer.route, out.now);
         }
@@ -124,7 +131,9 @@ impl Port {
         self.writer.lapse_if_due(out);
         self.returning.note_taken(standing, grant, out.now);
         (self.has_had_an_answer, self.shares_rows, self.floor) = (true, grant.shares_rows, grant.revision);
-        self.basis = Basis { revision: grant.revision, missing: grant.missing, expires: grant.expires };
+        self.basis =
+            Basis { revision: grant.revision, missing: grant.missing, expires: grant.expires, timing: grant.timing };
+        self.waiting_since = None;
         // The answer in force is offered again after each that is refused, and must not hide why that was.
         self.held_back.take_if(|(held, until)| {
             let is_later = held.revision <= grant.revision && *until < grant.expires;

@@ -60,7 +60,7 @@ struct State {
     /// The same of its first form.
     first_since: Revision,
     has_been_commanded: bool,
-    /// The oldest reading of the last command that it was free to follow. `None` once that is too old.
+    /// When the last command that it was free to follow will be too old. `None` once it is.
     tended: Option<Instant>,
     /// As in the [`Evidence`] that it last obeyed.
     unreached: Option<(PlanName, u32)>,
@@ -153,7 +153,7 @@ impl States {
             self.edition += u64::from(self.is_frozen && state.timer.freeze());
             state.integrate(out.now);
             let has_counted = !self.is_frozen && state.follow_spell(out);
-            let is_left = state.tended.take_if(|&mut tended| out.has_come(tended + UNWATCHED)).is_some();
+            let is_left = state.tended.take_if(|&mut tended| out.has_come(tended)).is_some();
             self.edition += u64::from(state.follow_saving(&self.keeping, out) || has_counted || is_left);
             self.edition += u64::from(state.follow_absence(&self.keeping, out));
         }
@@ -177,7 +177,7 @@ impl State {
             since,
             first_since: since,
             has_been_commanded: false,
-            tended: Some(now),
+            tended: Some(now + UNWATCHED),
             unreached: None,
             fine: Vec::new(),
             integrated: now,

@@ -415,7 +415,7 @@ fn a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_on_slow_links
     let mut rig = limited();
     let clock = LogicalClock::new(rig.now - 2 * LEASE);
     let answer_slowly = |rig: &mut Rig, value| {
-        rig.answer(0, Answer { age: ms(1_100), made: clock.stamp(rig.now - ms(1_100)), ..[set(value)].into() });
+        rig.answer(0, Answer { age: ms(1_100), made: clock.stamp(LEASE, rig.now - ms(1_100)), ..[set(value)].into() });
     };
     answer_slowly(&mut rig, 9.0);
     answer_slowly(&mut rig, 8.0);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use poletop_plan::NodeId;
 
-use crate::timing::{SOONEST, TICK};
+use crate::timing::{PATIENCE, SOONEST, TICK};
 use crate::{Frame, Instant, Remote, Waypoint};
 
 /// A frame, and the start of the host that made it.
@@ -39,6 +39,12 @@ impl Heard {
     /// Whether `new` should be held in its place. A frame is *late* if it has a reading from before `late`.
     pub fn yields_to(&self, new: &Heard, favour: Favour, late: Instant) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
+        // Under a long lease a frame is held long after its maker may have died, or have lost a gateway.
+        if new.came - self.came >= PATIENCE {
+            let dating_error = TICK / 2 + (new.came - held.oldest) / 256;
+            let is_no_older = frame.oldest + dating_error >= held.oldest;
+            return if new.is_from_same_start(self) { frame.id > held.id } else { is_no_older };
+        }
         if new.host != self.host && favour != Favour::Unserved && self.is_slow_to_prove() {
             if new.rank < self.rank && new.has_reached(self) && frame.fullness_beside(held).is_ge() {
                 return true;

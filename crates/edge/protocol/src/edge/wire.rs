@@ -301,7 +301,7 @@ mod tests {
     fn busy() -> Note {
         let (stirs, mut rows) = (smallvec![Stir { news: 3, moves: 200 }], Rows::of_shape(1));
         rows.push([23_456_789, 1_051_234]);
-        let made = crate::LogicalClock::new(Instant(0)).stamp(Instant(3_600_000_000));
+        let made = crate::LogicalClock::new(Instant(0)).stamp(TICK, Instant(3_600_000_000));
         let frame = Arc::new(Frame { news: 3, made, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
         let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
         let channel = Channel { tree: TreeName(u64::MAX), child: 150 };
@@ -331,7 +331,7 @@ mod tests {
             news: 8,
             moves: 700,
             route: 9,
-            made: crate::LogicalClock::new(Instant(0)).stamp(Instant(19_000_000)),
+            made: crate::LogicalClock::new(Instant(0)).stamp(TICK, Instant(19_000_000)),
             passed: vec![crate::Waypoint::new(15, 16, None)],
             digest: crate::Digest::of([].into_iter()),
             stands_for: Some(crate::Waypoint::new(17, 18, None)),

@@ -81,7 +81,7 @@ impl Host {
     pub fn wish(&mut self, place: usize, bands: &[Band], now: Instant) {
         let (Some(held), callers) = (self.table.held(place), self.places[place].callers.clone()) else { return };
         for caller in self.callers[callers.clone()].iter_mut().filter(|caller| caller.takes_our_bands(now)) {
-            caller.wish(&held.frame, bands);
+            caller.wish(&held.frame, bands, &self.rhythm, now);
         }
         self.arm(callers, now);
     }
@@ -203,7 +203,6 @@ fn service<'a>(
 ) -> Service<'a> {
     let Place { answer, due, carrier, is_gateway, .. } = &places[place];
     Service {
-        is_gateway: *is_gateway,
         held: table.held(place),
         hoped_for_until: table.hoped_for_until(place, rhythm).filter(|_| *is_gateway),
         answer: answer.as_ref(),

@@ -17,11 +17,14 @@ use crate::{Frame, Instant};
 
 /// Of an answer on a slow link, if the child has been losing answers, or its last is about to lapse.
 const REPEATS: u8 = 2;
+/// By then two clocks may have drifted out of step by some tens of milliseconds.
+const TERMS_LIFE: Duration = Duration::from_secs(60);
 
 /// A gateway, or one host of a part below.
 pub struct Caller {
     pub node: NodeId,
     pub place: usize,
+    is_gateway: bool,
     channel: Channel,
     pub hop: Duration,
     schedule: Schedule,
@@ -69,7 +72,6 @@ pub struct Caller {
 /// What the host has for one child.
 #[derive(Clone, Copy)]
 pub struct Service<'a> {
-    pub is_gateway: bool,
     /// The child's frame in its table.
     pub held: Option<&'a Heard>,
     /// If the child is a gateway that has been given up: until when outputs will put off doing without it.
@@ -116,11 +118,18 @@ impl Timer {
 }
 
 impl Caller {
-    pub fn new(node: NodeId, place: usize, channel: Channel, rhythm: &Rhythm, post: &impl Post) -> Caller {
+    pub fn new(
+        node: NodeId,
+        (place, is_gateway): (usize, bool),
+        channel: Channel,
+        rhythm: &Rhythm,
+        post: &impl Post,
+    ) -> Caller {
         let hop = post.hop(node);
         Caller {
             node,
             place,
+            is_gateway,
             channel,
             hop,
             schedule: rhythm.of_child(hop, Duration::ZERO),
@@ -265,11 +274,15 @@ impl Caller {
             self.told_news = time;
             return self.owe(time);
         }
+        // In a large scope gateways come and go all the time. Under a long lease that alone is worth no packet.
+        let counts_heads = !(self.is_gateway && rhythm.timing.is_long());
         let has_moved = |sent: &Arc<Frame>| {
-            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
+            counts_heads && answer.missing != sent.missing
+                || answer.has_stirred_since(sent)
+                || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
         };
-        let is_fuller =
-            now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);
+        let is_fuller = now < self.listens_until(rhythm)
+            && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing && has_moved(it));
         let is_ours = self.has_chosen_us(now);
         let lacks_a_token = change > Change::None && (is_ours || news.is_some_and(|news| news.is_first));
         let is_a_move = if is_ours {
@@ -283,8 +296,15 @@ impl Caller {
             self.has_moved = true;
             // Its outputs may be about to do without the gateway that is back.
             let is_pressing = is_fuller && now < self.owed.min(self.moves.ready_at()) && self.news.take_spare(now);
-            self.owe(if is_pressing { now } else { self.moves.ready_at() });
+            let as_news = if change == Change::News { self.news.ready_at() } else { Instant::NEVER };
+            self.owe(if is_pressing { now } else { self.moves.ready_at().max(self.wave(rhythm, now).min(as_news)) });
         }
+    }
+
+    /// No move goes sooner.
+    fn wave(&self, rhythm: &Rhythm, now: Instant) -> Instant {
+        let is_paced = self.is_gateway && self.sent.is_some() && rhythm.step().is_some();
+        if is_paced { rhythm.echo_from(now, self.sent_at) } else { Instant::LONG_AGO }
     }
 
     /// What an answer is to this child.
@@ -305,9 +325,9 @@ impl Caller {
     }
 
     /// Puts these bands on its frame, and has it told if it must know.
-    pub fn wish(&mut self, frame: &Frame, bands: &[Band]) {
+    pub fn wish(&mut self, frame: &Frame, bands: &[Band], rhythm: &Rhythm, now: Instant) {
         if self.banding.wish(&frame.rows, bands) {
-            self.owe(self.sent_at + PACE);
+            self.owe(self.wave(rhythm, now).max(self.sent_at + PACE));
         }
     }
 
@@ -414,7 +434,7 @@ impl Caller {
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
-        (self.schedule.queue, self.schedule.lag) = post.congestion(service.is_gateway.then_some(Peers::Gateways));
+        (self.schedule.queue, self.schedule.lag) = post.congestion(self.is_gateway.then_some(Peers::Gateways));
         if self.next_timer(service, now) > now {
             return false;
         }
@@ -448,8 +468,8 @@ impl Caller {
             return false;
         }
         let echo = (has_frame && now - self.asked.1 < PATIENCE).then_some(self.asked.0);
-        let are_terms_due =
-            now - self.told_terms >= PATIENCE / 2 || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
+        let are_terms_due = now - self.told_terms >= self.schedule.lease.min(TERMS_LIFE) / 2
+            || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
         let terms = (echo.is_some() && are_terms_due).then(|| service.rhythm.terms(now));
         if terms.is_some() {
             (self.told_terms, self.told_beat) = (now, service.rhythm.beat);

@@ -239,7 +239,8 @@ impl Host {
             let (first, channel) = (self.callers.len(), Channel { child: child.position, ..self.part });
             for &node in &child.hosts {
                 let kept = before[place.callers.clone()].iter_mut().find_map(|it| it.take_if(|it| it.node == node));
-                self.callers.push(kept.unwrap_or_else(|| Caller::new(node, at, channel, &self.rhythm, post)));
+                let new = || Caller::new(node, (at, child.is_gateway), channel, &self.rhythm, post);
+                self.callers.push(kept.unwrap_or_else(new));
             }
             place.callers = first..self.callers.len();
         }

@@ -112,8 +112,10 @@ impl Host {
 
     /// From when the child is missing, unless it is heard of first.
     fn missing_from(&self, place: usize) -> Instant {
-        let oldest = self.table.held(place).map(|held| held.frame.oldest);
-        let too_old = oldest.or(self.table.awaited_since(place)).unwrap_or(Instant::LONG_AGO) + self.rhythm.limit;
+        let too_old = match self.table.held(place) {
+            Some(held) => held.frame.oldest + self.rhythm.limit,
+            None => self.table.awaited_since(place).unwrap_or(Instant::LONG_AGO) + self.rhythm.first_wait(),
+        };
         let silent_from = self.silent_from(place).max(too_old);
         // It may have just started, or another of its hosts may be taking over. But it may never have a frame to give.
         (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE)

@@ -12,7 +12,7 @@ use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
 use crate::edge::{Channel, Dated, Down, Header};
-use crate::timing::{LONGEST_LEASE, TICK};
+use crate::timing::{PATIENCE, TICK};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -682,7 +682,7 @@ fn ages_are_true_again_a_lease_after_one_clock_has_lost_any_time() {
         let (mut a, mut b) = connected();
         a.set_time(a.now + lost, Instant::NEVER);
         chat(&mut a, &mut b);
-        pass(LONGEST_LEASE, [&mut a, &mut b]);
+        pass(PATIENCE, [&mut a, &mut b]);
         chat(&mut a, &mut b);
         assert_ages_are_true(&mut a, &mut b);
     }
@@ -703,7 +703,7 @@ fn all_that_a_node_held_looks_older_by_the_time_that_its_clock_has_lost() {
             } else {
                 chat(&mut a, &mut b)
             }
-            let step = (LONGEST_LEASE - Duration::from_millis(10)) / 10;
+            let step = (PATIENCE - Duration::from_millis(10)) / 10;
             for passed in (1..=10).map(|turn| turn * step) {
                 pass(step, [&mut a, &mut b]);
                 chat(&mut a, &mut b);

@@ -1,10 +1,11 @@
 //! Which answer a child holds, and how it asks for a younger one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Child, Unechoed};
 use crate::edge::{Favour, Heard, Post, Schedule};
-use crate::timing::{RETRY, TICK};
+use crate::timing::{PATIENCE, RETRY, TICK};
 use crate::{Frame, Instant, Places};
 
 /// By this long after their links have come back, its siblings have each had two tries.
@@ -17,12 +18,12 @@ impl Child {
             return false;
         }
         // Leases still rest on the fuller answer, and one that is late can still renew them.
-        let renews = |fuller: &Frame| {
+        let renews = |(fuller, _): &(Arc<Frame>, _)| {
             post.now() - fuller.oldest < self.timing.lease()
                 && new.frame.oldest > fuller.oldest + TICK / 4
                 && new.frame.fullness_beside(fuller).is_ge()
         };
-        self.fuller.as_deref().is_some_and(renews)
+        self.fuller.as_ref().is_some_and(renews)
             || self
                 .answer
                 .as_ref()
@@ -51,14 +52,24 @@ impl Child {
             self.answered = answer.came;
         }
         let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
-        self.fuller = held.or(self.fuller.take().filter(|fuller| fuller.missing < answer.frame.missing));
+        let asked_until = |held: &Frame| (held.oldest + self.timing.lease()).min(answer.came + PATIENCE);
+        let held = held.map(|held| (held.clone(), asked_until(&held)));
+        self.fuller = held.or(self.fuller.take().filter(|(fuller, _)| fuller.missing < answer.frame.missing));
         (self.answer, self.refusals) = (Some(answer), 0);
     }
 
-    /// A site is given up on the word of two hosts, or a lease after the last answer that reached it.
+    /// Nothing would change for a fuller answer, so no other host need be asked for one.
+    pub fn be_content(&mut self) {
+        self.fuller = None;
+    }
+
+    /// A site is given up on the word of two hosts, or soon after the last answer that reached it.
     pub(super) fn note_reach(&mut self, new: &Heard) {
         self.narrower.retain(|rank| *rank != new.rank);
         self.orphans.retain(|rank| *rank != new.rank);
+        if self.widest.as_ref().is_some_and(|widest| widest.frame.unreached < new.frame.unreached) {
+            self.narrowed = self.narrowed.min(new.came);
+        }
         if new.frame.unreached >= Frame::ORPHANED {
             self.orphans.push(new.rank);
             return;
@@ -75,7 +86,7 @@ impl Child {
             self.narrower.clear();
             self.orphans.clear();
         }
-        self.widest = Some(new.clone());
+        (self.widest, self.narrowed) = (Some(new.clone()), Instant::NEVER);
     }
 
     fn are_enough(&self, witnesses: &[usize]) -> bool {
@@ -84,7 +95,8 @@ impl Child {
 
     /// Whether this answer does without a site that has not been given up. Its maker may then only be cut off.
     pub fn is_disputed(&self, answer: &Heard, now: Instant) -> bool {
-        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && now - it.came < self.timing.lease();
+        let is_recent = |it: &Heard| now - it.came < self.timing.lease() && now - self.narrowed < PATIENCE;
+        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && is_recent(it);
         let is_parent_given_up = answer.frame.unreached >= Frame::ORPHANED && self.are_enough(&self.orphans);
         self.widest.as_ref().is_some_and(is_wider) && !is_parent_given_up
     }
@@ -114,6 +126,13 @@ impl Child {
 
     /// Asks for an answer whose readings were all taken after this.
     pub fn await_readings(&mut self, after: Instant, post: &impl Post) {
+        // A request is soon forgotten, and the next beat may be far off.
+        let now = post.now();
+        let is_forgotten = (PATIENCE..self.timing.lease()).contains(&(now - after)) && self.answers_oldest() < after;
+        if is_forgotten && self.awaiting.is_standing(now) {
+            return;
+        }
+        let after = if is_forgotten { now } else { after };
         self.awaiting.ask(after, self.answers_oldest(), self.way(post).0);
     }
 

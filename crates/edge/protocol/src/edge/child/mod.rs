@@ -84,10 +84,12 @@ pub struct Child {
     answer: Option<Heard>,
     /// How many that it could not use have come from its host since.
     refusals: u8,
-    /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
-    fuller: Option<Arc<Frame>>,
+    /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until then.
+    fuller: Option<(Arc<Frame>, Instant)>,
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
     widest: Option<Heard>,
+    /// When the first of those came.
+    narrowed: Instant,
     narrower: Ranks,
     /// Those that have since answered without their parent. They know nothing of which sites beyond it are alive.
     orphans: Ranks,
@@ -133,6 +135,8 @@ pub struct Child {
     called: Vec<Called>,
     /// When a frame last went that had moved.
     moved: Instant,
+    /// Since when it has had a move, or new bands, to send.
+    stirred: Instant,
 
     banding: Banding,
     /// When its host must be sent a note, to learn of new bands.
@@ -152,9 +156,10 @@ impl Child {
         Child {
             channel,
             role,
-            timing,
+            timing: timing.of_frames(),
             called: vec![Called::NEVER; hosts.len()],
             moved: Instant::LONG_AGO,
+            stirred: Instant::NEVER,
             hosts,
             chosen: 0,
             told_by: Instant::NEVER,
@@ -166,6 +171,7 @@ impl Child {
             refusals: 0,
             fuller: None,
             widest: None,
+            narrowed: Instant::NEVER,
             narrower: Ranks::new(),
             orphans: Ranks::new(),
             heard: Instant::LONG_AGO,

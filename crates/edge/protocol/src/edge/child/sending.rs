@@ -17,6 +17,8 @@ impl Child {
             self.leave_a_slow_host(0..self.hosts.len(), post);
         }
         let (now, schedule) = (post.now(), self.schedule(post));
+        let is_stirred = self.change != Change::None || self.owed() < Instant::NEVER;
+        self.stirred = if is_stirred { self.stirred.min(now) } else { Instant::NEVER };
         let Some(frame) = self.sendable(now).cloned() else {
             // A caller is shown that it is alive, and so will soon have a frame.
             let up = Header::Up(Up {
@@ -161,7 +163,7 @@ impl Child {
             echo_due: if kind == Kind::Urgent { now } else { echo_due },
         });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
-        (self.change, self.owed) = (Change::None, Instant::NEVER);
+        (self.change, self.owed, self.stirred) = (Change::None, Instant::NEVER, Instant::NEVER);
         self.answered = if self.is_retiring { now } else { self.answered.min(now) };
     }
 
