@@ -22,6 +22,7 @@ pub mod overrides;
 mod packing;
 mod part;
 pub mod permit;
+mod remit;
 pub mod repeats;
 mod revocations;
 mod rows;
@@ -46,6 +47,7 @@ pub use names::{
 };
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
+pub use remit::{Owned, Remit};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use shape::{Circuits, Shape};
 pub use slice::{Label, SealedSlice, Slice};

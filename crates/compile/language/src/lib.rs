@@ -15,6 +15,7 @@ mod files;
 mod grid;
 pub mod leave;
 mod linking;
+mod overview;
 mod program;
 mod repeats;
 mod source;

@@ -229,7 +229,7 @@ pub fn rows(
     }
     let end = opened.iter().filter(|it| it.source.is_aligned).map(Opened::end).min().unwrap_or(time);
     let places = in_force.map_or_else(|| newest.places_at(end), |deployed| Cow::Borrowed(&deployed.layout.places));
-    let replay = in_force.map(|deployed| Replay::of(deployed, &opened, unbuilt));
+    let replay = in_force.map(|deployed| Replay::of_each(deployed, &opened, unbuilt));
     // A gateway can have two periods in a minute as it learns the time, and its power must not be counted twice.
     let last_periods: FxHashMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
 
@@ -237,7 +237,7 @@ pub fn rows(
         let mut batch = Batch::default();
         for opened in run {
             let was_obeyed = deployed.had_reached(&opened.source.gateway, opened.period.revision.0);
-            let replay = replay.as_ref().filter(|_| opened.source.is_aligned && was_obeyed);
+            let replay = replay.as_deref().filter(|_| opened.source.is_aligned && was_obeyed);
             let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
             add_rows(&mut batch, time, opened, (&places, deployed), replay, is_last, metered.as_deref_mut());
         }
@@ -289,7 +289,7 @@ fn add_rows(
     time: Time,
     opened: &Opened,
     (places, deployed): (&Places, &Deployed),
-    replay: Option<&Replay>,
+    replays: Option<&[Replay]>,
     is_last: bool,
     mut metered: Option<&mut Metered>,
 ) {
@@ -331,7 +331,7 @@ fn add_rows(
                 rated_kw: place.rated_kw,
                 ..setpoint_row(&row, output, summary)
             };
-            explain::add_reasons(&mut setpoint, summary, replay);
+            explain::add_reasons(&mut setpoint, summary, replays.and_then(|all| Replay::deciding(all, output, None)));
             setpoint.cause = opened.held_back(summary).or(setpoint.cause);
             limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == LIMIT));
             batch.setpoints.push(setpoint);

@@ -40,8 +40,9 @@ impl<'w> Watched<'w> {
 impl Inspector {
     /// `of` is `TABLE:ID`. With `undeclared`, the program's own readings are followed by those that are [watched](crate::watched).
     pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
-        let world = match of.and_then(|of| of.split_once(':')).filter(|_| !undeclared) {
-            Some((table, id)) => self.world_around(snapshot, [(table, vec![id])])?,
+        let atlas = self.atlas(snapshot)?;
+        let world = match of.and_then(|of| of.split_once(':')).filter(|_| !undeclared && atlas.programs.len() == 1) {
+            Some((table, id)) => self.world_around(&atlas, &atlas.program, [(table, vec![id])])?,
             None => self.world(snapshot)?,
         };
         let (in_force, program) = (&world.in_force, world.in_force.program());

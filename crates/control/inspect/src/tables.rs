@@ -14,7 +14,7 @@ use crate::setpoints::Standing;
 use crate::survey::Picture;
 use crate::world::{Port, Prepared};
 
-pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
+pub fn describe(name: String, program: &Program, relation: &Relation) -> api::Relation {
     let column = |column: &poletop_language::Column| {
         let ty = match column.ty {
             Type::Number => "number",
@@ -24,7 +24,7 @@ pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
         api::Column { name: column.name.clone(), ty: ty.to_owned() }
     };
     api::Relation {
-        name: relation.name.clone(),
+        name,
         kind: relation.kind.noun().to_owned(),
         live: relation.live,
         columns: relation.columns.iter().map(column).collect(),

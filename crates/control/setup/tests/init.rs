@@ -329,7 +329,8 @@ fn a_second_run_tells_every_profile_of_new_keepers_and_keeps_its_historian() {
     let (_folder, out) = scratch();
     let first = grid("id,substation,kind s,a,substation");
     let mut book = AddressBook::new(&first, &out, 7400).unwrap();
-    let options = Options { operators: vec![("ann".into(), Access::Operate)], ..Options::default() };
+    let options =
+        Options { operators: vec![poletop_trust::Identity::operator("ann", Access::Operate)], ..Options::default() };
     init(&first, &out, &options, |member| book.place(member)).unwrap();
     let (paths, historian) = ([out.operator("ann"), out.profile(Access::View)], Some("history:7450".to_owned()));
     for path in &paths {
@@ -376,7 +377,8 @@ fn a_second_run_can_promote_a_person_and_does_not_pretend_to_demote_one() {
     let ((_folder, out), grid) = (scratch(), grid("id,substation,kind s,a,substation"));
     for (access, is_done) in [(Access::View, true), (Access::Operate, true), (Access::View, false)] {
         let mut book = AddressBook::new(&grid, &out, 7400).unwrap();
-        let options = Options { operators: vec![("ann".into(), access)], ..Options::default() };
+        let options =
+            Options { operators: vec![poletop_trust::Identity::operator("ann", access)], ..Options::default() };
         assert_eq!(init(&grid, &out, &options, |member| book.place(member)).is_ok(), is_done);
     }
 }

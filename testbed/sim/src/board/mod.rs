@@ -48,7 +48,7 @@ pub enum KeeperInput {
     Synced,
     Compiled(Outcome),
     Done(poletop_keeper::Done),
-    Submit(Ticket, Request),
+    Submit(Ticket, Box<Request>),
     Read(Ticket),
     Found(Vec<poletop_plan::directive::Directive>),
     Lifted(Vec<poletop_plan::directive::Subject>),

@@ -260,7 +260,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
         KeeperInput::Compiled(outcome) => keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone()),
         KeeperInput::Done(done) => keeper.handle_done(done),
-        KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
+        KeeperInput::Submit(ticket, request) => keeper.submit(ticket, *request),
         KeeperInput::Found(found) => keeper.handle_found(found),
         KeeperInput::Lifted(subjects) => keeper.handle_lifted(subjects),
         KeeperInput::Numbered(number) => keeper.handle_numbered(number),

@@ -6,6 +6,7 @@ use anstream::eprintln;
 use poletop_inspect::api::{Comparison, GridModel};
 use poletop_language::{Diagnostics, Grid, Source};
 use poletop_operator::{Change, Client, ProgramText};
+use poletop_plan::ProgramName;
 use poletop_setup::init::with_addresses;
 
 use super::shadow;
@@ -14,7 +15,7 @@ use crate::saving::{Consent, Saving};
 
 #[derive(clap::Args)]
 pub struct Deploy {
-    /// A .rules file. Left out, the program in force stays
+    /// A .rules file. It replaces the program that it names, or `main` if it names none. Left out, the programs stay
     #[arg(required_unless_present = "grid")]
     program: Option<PathBuf>,
     /// A grid folder. With no addresses, controllers keep theirs; to add one, give the copy that `poletop init` writes
@@ -45,7 +46,8 @@ impl Deploy {
         };
         match program {
             Some(program) if self.shadow => {
-                self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
+                let name = program.program();
+                self.saving.save_and_show(Change::Shadow { program }, |client| compare(client, &name), shadow::lines)
             }
             program => {
                 let change = Change::deploy(program, grid.as_ref()).insisting(self.insist);
@@ -83,8 +85,8 @@ fn addresses(model: &GridModel) -> Option<BTreeMap<String, String>> {
 }
 
 /// The program is saved whether or not this works.
-fn compare(client: &Client) -> Option<Comparison> {
-    client.shadow(shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
+fn compare(client: &Client, name: &ProgramName) -> Option<Comparison> {
+    client.shadow(Some(name), shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
 }
 
 pub fn read(path: &Path) -> Result<ProgramText, Diagnostics> {

@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use poletop_inspect::api::Trouble;
 use poletop_operator::Role;
-use poletop_operator::api::{self, Deployed, Held, SeatStatus};
+use poletop_operator::api::{self, Deployed, Held, ProgramStatus, SeatStatus};
 
 use super::lacking::lacking;
 use super::sites;
@@ -71,8 +71,15 @@ fn lines(Shown { status, sites, builds, overdue, outdated, lacking, troubles, ..
         lines.push(format!("No leader answers, so nothing can be saved. This is what {} knows:", status.name));
     }
     lines.push(format!("revision  {}", status.revision));
-    lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
-    lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
+    if status.programs.keys().all(|name| name == "main") {
+        lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
+        lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
+    } else {
+        for (name, ProgramStatus { in_force, shadow }) in &status.programs {
+            lines.extend(in_force.as_ref().map(|it| format!("program   {name}: {}", deployed(it))));
+            lines.extend(shadow.as_ref().map(|it| format!("shadow    {name}: {}", deployed(it))));
+        }
+    }
     lines.extend(status.overrides.iter().map(|it| format!("OVERRIDE  {}", super::overrides::describe(it))));
     let unlisted = status.override_count.saturating_sub(status.overrides.len());
     lines.extend((unlisted > 0).then(|| format!("OVERRIDE  {unlisted} more, which `poletop overrides` lists")));

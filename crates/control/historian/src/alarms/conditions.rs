@@ -5,8 +5,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
+use poletop_inspect::{Prepared, full_name};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 use poletop_plan::vocabulary::{BUS, VOLTAGE};
@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use super::{Phases, Unread};
 use crate::api::{Alarm, Condition, Priority};
-use crate::deployed::{Deployed, FLOOR_PU};
+use crate::deployed::{Deployed, FLOOR_PU, Runnable};
 use crate::feeders::{Figures, name_of_watched};
 
 /// The system's own conditions must last this long, so that a failover or a lost packet raises nothing.
@@ -304,8 +304,10 @@ impl Findings {
 
     /// The boards go on as ever, but an alarm that is left out can be neither raised nor cleared.
     pub fn of_rules_left_out(&mut self, deployed: &Deployed) {
-        let (references, relations) = (&deployed.references, &deployed.program.relations);
-        let unknown = (0..relations.len()).filter_map(|id| Some((&relations[id].name, references.why_unknown(id)?)));
+        let unknown = deployed.programs.iter().flat_map(|Runnable { program, references }| {
+            let relations = program.relations.iter().enumerate();
+            relations.filter_map(|(id, it)| references.why_unknown(id).map(|why| (full_name(program, it), why)))
+        });
         let (names, reasons): (Vec<_>, Vec<_>) = unknown.unzip();
         if let Some(why) = reasons.first() {
             let names = names.iter().join(", ");
@@ -316,13 +318,13 @@ impl Findings {
     }
 
     /// The rows of one `alarm` view. A row that could rest on a reading that the keepers lack is not cleared.
-    pub fn of_view(&mut self, deployed: &Deployed, id: RelationId, rows: &Rows, unread: &Unread) {
-        let relations = &deployed.program.relations;
-        let (view, name) = (&relations[id], relations[id].name.as_str());
+    pub fn of_view(&mut self, deployed: &Deployed, (its, id): (&Runnable, RelationId), rows: &Rows, unread: &Unread) {
+        let relations = &its.program.relations;
+        let (view, name) = (&relations[id], &*full_name(&its.program, &relations[id]));
         let structural = || (0..view.columns.len()).filter(|&at| !view.columns[at].measured);
         let start = || ["program", name].map(str::to_owned).into_iter();
         let doubtful = rows.doubtful.iter().map(|row| (row.clone(), i64::MAX));
-        for (row, since_ms) in doubtful.chain(rows_behind(deployed, id, unread)) {
+        for (row, since_ms) in doubtful.chain(rows_behind(its, id, unread)) {
             let cells = structural().map(|at| row.get(at)?.as_ref().map(Cell::to_string));
             self.unknown.push(Unknown { start: start().map(Some).chain(cells).collect(), since_ms });
         }
@@ -356,11 +358,11 @@ fn without_its_controller(own: &Site, all: &Sites) -> (Priority, String) {
 }
 
 /// The rows of a view that could depend on a reading that cannot be had, each with when the last of those was lost.
-fn rows_behind(deployed: &Deployed, view: RelationId, unread: &Unread) -> Vec<(Vec<Option<Cell>>, i64)> {
+fn rows_behind(program: &Runnable, view: RelationId, unread: &Unread) -> Vec<(Vec<Option<Cell>>, i64)> {
     let in_one = |prepared| {
         let (readings, times): (Vec<_>, Vec<_>) = unread.newest_first(prepared).into_iter().unzip();
         let rows = Prepared::with_reference(prepared, |reference| reference.first_affecting(view, &readings));
         rows.into_iter().map(move |(row, at)| (row.iter().map(|it| it.as_ref().map(Cell::from)).collect(), times[at]))
     };
-    deployed.references.par_iter().flat_map_iter(in_one).collect()
+    program.references.par_iter().flat_map_iter(in_one).collect()
 }

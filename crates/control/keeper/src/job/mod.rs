@@ -8,6 +8,7 @@ mod moving;
 mod narrowing;
 mod patching;
 mod restoring;
+mod returning;
 mod sealing;
 mod sheets;
 mod shelving;
@@ -21,8 +22,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::{Options, Plan};
-use poletop_language::{Diagnostics, Grid, Model, Program};
-use poletop_plan::{Contact, OperatorRevocation, Revision, SealedSlice, Slice};
+use poletop_language::{Diagnostics, Model, Program};
+use poletop_plan::{Contact, OperatorRevocation, ProgramName, Revision, SealedSlice, Slice};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
@@ -35,10 +36,10 @@ use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
 pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
-use self::trial::Trial;
 pub use self::trial::check_central_run;
+use self::trial::{Trials, is_remade};
 use crate::footprint::Size;
-use crate::ledger::{Content, Edit, LineageChange, facts};
+use crate::ledger::{Content, Edit, LineageChange};
 use crate::overrides::{Outline, growth};
 use crate::signing_again::{from_hex, sign_those_of_operators};
 use crate::{Change, Request, Seal};
@@ -256,44 +257,36 @@ impl Job {
         let mut content = self.after(edits);
         let mut product = Product { edits: edits.to_vec(), keepers: locate_keepers(&content)?, ..Product::default() };
         match edits {
-            [Edit::Shadow(Some(_))] => {
+            [Edit::Shadow(name, Some(_))] => {
                 // It is tried as if promoted, and the plan is thrown away.
-                content.edit(Edit::Promote, self.revision);
+                content.edit(Edit::Promote(name.clone()), self.revision);
                 product.warnings = self.news(compile(&content)?.warnings, &content);
             }
-            [Edit::Shadow(None) | Edit::Settle { .. }] => {}
+            [Edit::Shadow(_, None) | Edit::Settle { .. }] => {}
             // These must be saved even if this keeper could not compile what is in force.
             [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {
-                let ((program, model), options) = (content.open()?, options(&content));
-                let grid = planner.sheets.apply(&program, model, &content.facts)?;
-                // It can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for.
-                let is_tried = |edit: &Edit| match edit {
-                    Edit::Put(rows) => {
-                        rows.first().is_some_and(|fact| poletop_compiler::feeds_a_sort(&program, &fact.relation))
-                    }
-                    _ => edit.is_deploy() && !edit.is_rollback(),
-                };
-                let trial = edits.iter().any(is_tried).then(|| Trial::new(&program, &grid, &self.content, &content));
-                let of_a_batch = |model: &Model| {
-                    if let Some(trial) = &trial {
-                        trial.weigh(model);
-                    }
+                let ((overview, model), options) = (content.open()?, options(&content));
+                let grid = planner.sheets.apply(&overview, model, &content.facts)?;
+                let programs = &content.programs.linked()?.programs;
+                let trials = Trials::of(edits, &grid, &self.content, &content);
+                let of_a_batch = |program: &ProgramName, model: &Model| {
+                    trials.weigh(program, model);
                     Ok(())
                 };
                 let (plan, _) = rayon::join(
-                    || planner.compiler.plan_and_check(&program, &grid, &options, &of_a_batch),
-                    || trial.as_ref().map(Trial::verdict),
+                    || planner.compiler.plan_all(programs, &grid, &options, &of_a_batch),
+                    || trials.verdict(),
                 );
                 let (plan, mut blindness) = (plan?, String::new());
-                if let Some(Err(errors)) = trial.as_ref().map(Trial::verdict) {
+                if let Err(errors) = trials.verdict() {
                     if !self.may_blind(edits) {
                         return Err(errors);
                     }
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
-                if stopping::could_loosen(edits, &self.content, &program) {
+                if stopping::could_loosen(edits, &self.content, programs) {
                     product.assumes_no_stop = !self.has_a_stop;
                     if !product.assumes_no_stop {
                         stopping::check(&self.content, plan)?;
@@ -338,7 +331,9 @@ impl Job {
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;
-                if edits.iter().any(Edit::is_rollback) && poletop_compiler::has_a_sort(&program) {
+                let is_untried =
+                    |it: &Program| poletop_compiler::has_a_sort(it) && is_remade(it, &self.content, &content);
+                if edits.iter().any(Edit::is_rollback) && programs.iter().any(is_untried) {
                     product.warnings += UNTRIED;
                 }
                 product.unfit = plan.unfit.clone();
@@ -352,7 +347,10 @@ impl Job {
     /// it may take many changes to mend that.
     fn may_blind(&self, edits: &[Edit]) -> bool {
         !edits.iter().any(Edit::is_deploy)
-            && to_compile(&self.content).is_ok_and(|(program, grid, _)| check_central_run(&program, &grid).is_err())
+            && self
+                .content
+                .open_to_run()
+                .is_ok_and(|(all, grid)| all.iter().any(|it| check_central_run(it, &grid).is_err()))
     }
 
     /// The same warnings after each change would only teach operators to ignore them.
@@ -372,14 +370,8 @@ impl Job {
 }
 
 pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
-    let (program, grid, options) = to_compile(content)?;
-    poletop_compiler::compile(&program, &grid, &options)
-}
-
-fn to_compile(content: &Content) -> Result<(Program, Grid, Options), Diagnostics> {
-    let (program, model) = content.open()?;
-    let grid = facts::apply(&program, model, &content.facts)?;
-    Ok((program, grid, options(content)))
+    let (programs, grid) = content.open_to_run()?;
+    poletop_compiler::compile_all(programs, &grid, &options(content))
 }
 
 fn options(content: &Content) -> Options {

@@ -12,12 +12,12 @@ use super::compile;
 use crate::ledger::{Content, Edit};
 
 /// Whether these could move an output that only its plan stops. The end of a lifetime can too, and cannot be refused.
-pub(super) fn could_loosen(edits: &[Edit], content: &Content, new: &Program) -> bool {
+pub(super) fn could_loosen(edits: &[Edit], content: &Content, new: &[Program]) -> bool {
     if !edits.iter().any(Edit::is_deploy) {
         let is_a_fact = |edit: &Edit| matches!(edit, Edit::Put(_) | Edit::Lift { .. } | Edit::Delete { .. });
-        return edits.iter().any(is_a_fact) && is_stopped_by_a_fact(new);
+        return edits.iter().any(is_a_fact) && new.iter().any(is_stopped_by_a_fact);
     }
-    let mut relations = content.program().into_iter().flat_map(|program| program.relations);
+    let mut relations = content.programs.checked().iter().flat_map(|program| &program.relations);
     relations.any(|it| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never)
         || content.dropped.values().any(|it| it.name != LIMIT && it.stop != Stop::Never)
 }

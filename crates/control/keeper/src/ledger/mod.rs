@@ -1,6 +1,7 @@
 //! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
 
 mod bounds;
+mod catalogue;
 mod content;
 mod custody;
 mod drops;
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use bounds::Bounds;
+pub use catalogue::{Catalogue, Edition, Linked, NewTexts, listed};
 pub use content::{Content, Deploy, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, HoldersWord, LONGEST_OUTPUT};
 pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};

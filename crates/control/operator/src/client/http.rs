@@ -85,7 +85,7 @@ impl Connection {
     /// A historian shows the certificate of an operator who may operate.
     pub async fn to_historian(address: &str, me: &Credentials) -> Result<Connection, String> {
         let server = KeeperApi { name: format!("no historian answers at {address}"), address: address.to_owned() };
-        let connecting = connect(address, me, |it| it.role.access() >= Some(Access::Operate));
+        let connecting = connect(address, me, |it| it.has_in_full(Access::Operate));
         let (sender, peer) = within(&server.name, CONNECT_WITHIN, connecting).await?;
         Ok(Connection { keeper: server, opened: Instant::now(), sender, peer })
     }
