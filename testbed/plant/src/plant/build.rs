@@ -155,6 +155,7 @@ impl Plant {
             self.by_name.insert(name.clone(), self.devices.len());
             gateways.iter().for_each(|&gateway| self.field.nodes[gateway].devices.push(self.devices.len()));
             self.driven += usize::from(driven);
+            self.failsafe.inverters += usize::from(driven && matches!(bodies.get(name), Some(Body::Inverter(..))));
             self.devices.push(Device {
                 name: name.clone(),
                 gateway: gateways[0],
