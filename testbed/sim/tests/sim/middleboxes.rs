@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use poletop_language::Attachment;
+use poletop_scenario::{ConditionsChange, Fault, Happening, PlantEvent, Roster, Who};
 
 use crate::calm_news::{PROGRAM, swell};
-use crate::stage::{KILL, SILENCE, Stage, named, seconds};
+use crate::outcome::simulate;
+use crate::stage::{KILL, SILENCE, Stage, example, named, seconds};
 
 fn behind_nats(length: f64) -> Stage {
     let mut stage = Stage::village("probe", length).attached(Attachment::Standard).with_no_loss();
@@ -44,4 +46,43 @@ fn standbys_that_have_just_restarted_are_as_quick_as_any() {
     let hosts = stage.hosts_of("bus/f1b5");
     let wait = wait_for_a_standby(stage.fault(2.0, KILL, named(&hosts[1..]), 1.0), 1, 6.0);
     assert!(wait < 0.2, "{wait} s");
+}
+
+/// No fail-safe, and a deploy and a fact are saved and in force in time.
+fn assert_undisturbed_by_changes(stage: Stage) {
+    for stage in stage.deploy(4.0, example("curtail-tolerant")).put_ceiling(9.0, 1.04).draws(2) {
+        let outcome = stage.play();
+        outcome.assert_no_failsafe();
+        outcome.assert_all_saved();
+    }
+}
+
+#[test]
+fn a_grid_starts_and_changes_with_an_mtu_of_576_on_every_link() {
+    let mut stage = Stage::village("curtail", 12.0);
+    (stage.0.links.mtu, stage.0.device_links.mtu) = (Some(576.0), Some(576.0));
+    assert_undisturbed_by_changes(stage);
+}
+
+#[test]
+fn an_mtu_that_falls_under_running_links_costs_no_failsafe_and_no_change() {
+    for mtu in [1_000.0, 576.0].map(Some) {
+        let narrow = Fault::Links(ConditionsChange { mtu, ..Default::default() });
+        let mut stage = Stage::village("curtail", 12.0).fault(1.0, narrow, Who::All, 30.0);
+        let controllers = Vec::from_iter(Roster::of(&stage.0.grid).0.into_iter().map(|member| member.name));
+        let in_the_field = PlantEvent::Field { buses: Vec::new(), controllers, fault: narrow, lasting: None };
+        stage.0.add(seconds(1.0), Happening::Plant(in_the_field));
+        assert_undisturbed_by_changes(stage);
+    }
+}
+
+#[test]
+fn an_inverter_that_is_never_controlled_counts_as_in_failsafe_throughout() {
+    let mut stage = Stage::village("curtail", 2.0);
+    stage.0.device_links.mtu = Some(100.0);
+    let record = simulate(&stage.0, Default::default()).unwrap();
+    let inverters = stage.0.grid.sheets["inverter"].row_count() as f64;
+    assert!(!record.run.all_controlled);
+    let each = record.plant.totals.failsafe_inverter_s / inverters;
+    assert!((1.99..=2.0).contains(&each), "{each} s");
 }

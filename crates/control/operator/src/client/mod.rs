@@ -6,6 +6,7 @@ mod historian;
 mod http;
 mod inspect;
 mod listing;
+mod narrow;
 mod overrides;
 mod relay;
 mod request_id;
