@@ -23,6 +23,7 @@ mod driver;
 mod drivers;
 mod footprint;
 mod founding;
+mod intact;
 mod job;
 mod keys;
 mod later_rows;
@@ -104,6 +105,8 @@ pub struct Keeper {
     outside: Option<Outside>,
     founding: Option<Founding>,
     could_found_since: Option<Instant>,
+    /// See `intact`.
+    vouched_at: Option<Instant>,
     /// Since when it has led though it has been replaced, and the others could do without it.
     dispensable_since: Option<Instant>,
     /// Who was to stand for election first, at the last tick.
@@ -197,6 +200,7 @@ impl Keeper {
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,
+            vouched_at: None,
             dispensable_since: None,
             favourite: None,
             promised: found.promised,

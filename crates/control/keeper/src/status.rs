@@ -348,6 +348,7 @@ impl Keeper {
         all.chain(self.ledger().alarms())
             .chain(self.alarm_of_missing_devices())
             .chain(self.alarm_of_lost_schedules())
+            .chain(self.way_out())
             .filter(|alarm| listed.insert(alarm.clone()))
             .collect()
     }

@@ -38,6 +38,17 @@ fn keepers_are_spread_over_areas_and_made_up_with_poles() {
 }
 
 #[test]
+fn keepers_share_a_substation_only_if_there_are_too_few_and_those_are_named() {
+    let shared = |areas: &str| {
+        let rows = areas.chars().map(|area| format!(" {area}1,{area},substation {area}2,{area},substation"));
+        let grid = grid(&format!("id,substation,kind{}", String::from_iter(rows)));
+        poletop_setup::shared_substations(&grid, &Membership::of(&grid).unwrap().keepers).unwrap()
+    };
+    assert_eq!(shared("abcde"), []);
+    assert_eq!(shared("abcd"), [("a".to_owned(), vec!["a1".to_owned(), "a2".to_owned()])]);
+}
+
+#[test]
 fn a_majority_of_keepers_in_one_of_two_substations_is_found_and_a_pole_can_break_the_tie() {
     let grid = grid(
         "id,substation,kind a1,a,substation a2,a,substation a3,a,substation b1,b,substation b2,b,substation p,b,pole",

@@ -70,6 +70,13 @@ impl Init {
             eprintln!(
                 "  help: in a new cluster, give --keepers as many from each substation, and a pole to break the tie"
             );
+        } else if let shared @ [_, ..] = &poletop_setup::shared_substations(&grid, &membership.keepers)?[..] {
+            let each =
+                Vec::from_iter(shared.iter().map(|(area, there)| format!("{} are in {area}", there.join(" and "))));
+            eprintln!("warning: one fire could take several keepers, since {}", each.join(", and "));
+            eprintln!(
+                "  help: with too few substations, a new cluster's --keepers can name poles, which can then seal plans"
+            );
         }
         match membership.keepers.len() {
             1 => eprintln!("warning: with one controller nothing can be deployed, since a save needs two disks"),

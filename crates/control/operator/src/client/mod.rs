@@ -5,6 +5,7 @@ mod canvass;
 mod historian;
 mod http;
 mod inspect;
+mod intact;
 mod listing;
 mod narrow;
 mod overrides;

@@ -53,6 +53,7 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(history))
         .routes(routes!(programs))
         .routes(routes!(status))
+        .routes(routes!(super::intact::disk_intact))
         .routes(routes!(super::backup::backup))
         .routes(routes!(super::backup::old_records))
         .routes(routes!(super::overrides::overrides))
