@@ -78,7 +78,7 @@ impl<'a> Ground<'a> {
             family_of: Vec::new(),
             constants: Vec::new(),
             derivations: Lists::new(),
-            residuals: program.rules.iter().map(|rule| Residual::of(program, rule)).collect(),
+            residuals: Residual::all(program),
             timed: read_by(program, is_a_timers, false),
         };
         (0..program.relations.len()).for_each(|relation| ground.add_relation(relation));

@@ -24,6 +24,14 @@ impl<'p> Run<'_, 'p> {
         self.find(name, device).map(|(output, device)| self.command_of(output, device))
     }
 
+    /// The same, as a plan computes it. A latch may then give a value that the device's own rows have brought the fail-safe beyond.
+    /// The gateway goes by its newest rows for that, and not by those of the cut.
+    pub fn computed(&self, name: &str, device: &str) -> Option<Command> {
+        let (output, device) = self.find(name, device)?;
+        let latched = self.latched.get(&(output, device)).filter(|_| self.mark(output, device).is_some());
+        Some(latched.map_or_else(|| self.command_of(output, device), |it| Command::Set(it.value)))
+    }
+
     /// The relation that holds the candidates of an output or a state, and the device's name as the model has it.
     pub(crate) fn find(&self, name: &str, device: &str) -> Option<(RelationId, &'p str)> {
         let program = self.reference.program;
@@ -39,7 +47,7 @@ impl<'p> Run<'_, 'p> {
     pub(crate) fn command_of(&self, output: RelationId, device: &'p str) -> Command {
         let program = self.reference.program;
         if self.mark(output, device).is_some() {
-            return Command::Failsafe;
+            return self.latch_in_force(output, device).map_or(Command::Failsafe, |it| Command::Set(it.value));
         }
         match (program.relations[output].role, choose(program, &self.tables, output, device)) {
             (Role::Hold | Role::Commands { .. }, Err(Undecided::NoCandidate)) => Command::Hold,

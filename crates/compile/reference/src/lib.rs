@@ -13,6 +13,7 @@ mod command;
 mod depends;
 mod derive;
 mod explain;
+mod latches;
 mod limits;
 mod overrides;
 mod prepare;
@@ -57,6 +58,7 @@ pub struct Reference<'p> {
     failsafes: Failsafes<'p>,
     /// The rules that bound those by their device's own rows.
     own_bounds: OwnBounds,
+    latches: BTreeMap<RuleId, Take>,
     left_out: LeftOut,
 }
 

@@ -17,6 +17,7 @@ pub struct Commands {
     pub orders: Vec<Order>,
 }
 
+#[derive(Clone)]
 pub struct Order {
     /// Its place in the duty.
     pub output: usize,

@@ -109,7 +109,7 @@ impl<'c, 'a> Served<'c, 'a> {
             for (part, serving) in &cut.servings {
                 for (index, version, command) in serving.outputs.iter() {
                     let output = &part.outputs[*index as usize];
-                    let expected = run.command(&output.name, &output.device.id).map(as_planned);
+                    let expected = run.computed(&output.name, &output.device.id).map(as_planned);
                     tally.checked += 1;
                     if expected.as_ref() != Some(command) {
                         let at = self.written(output, *version).map_or(serving.expires, |write| write.at);
@@ -149,7 +149,7 @@ impl<'c, 'a> Served<'c, 'a> {
             for (duty, serving) in &cut.servings {
                 for (index, _, command) in serving.outputs.iter() {
                     let Output { name, device, .. } = &duty.outputs[*index as usize];
-                    let [short, full] = [run, &whole].map(|run| run.command(name, &device.id).map(as_planned));
+                    let [short, full] = [run, &whole].map(|run| run.computed(name, &device.id).map(as_planned));
                     if let Some(full) = full.filter(|full| short.as_ref() != Some(full)) {
                         let (at, got, full) = (serving.dated(duty), in_words(command), in_words(&full));
                         let what = format!("was served {got}, and with these readings it would have had {full}");
@@ -168,7 +168,7 @@ impl<'c, 'a> Served<'c, 'a> {
     }
 
     fn describe(&self, at: Time, top: Remote, output: &Output, (version, got): (u64, &Command), run: &Run) -> Finding {
-        let expected = run.command(&output.name, &output.device.id).map(as_planned);
+        let expected = run.computed(&output.name, &output.device.id).map(as_planned);
         let (got, expected) = (in_words(got), expected.as_ref().map_or("no such output".into(), in_words));
         let what = format!("was served {got} as version {version}, but on its cut the reference gives {expected}");
         let mut evidence = Vec::new();

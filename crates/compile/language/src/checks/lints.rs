@@ -20,20 +20,6 @@ impl Checker<'_> {
         self.lint_unsure_outputs();
         self.lint_loose_restraints();
         self.lint_loose_latches();
-        self.lint_liftable_latches();
-    }
-
-    fn lint_liftable_latches(&mut self) {
-        for (rule, state, sensor) in self.program.liftable_latches() {
-            self.warn(|c| {
-                let (output, state, sensor) = (c.name(c.program.rules[rule].head), c.name(state), c.name(sensor));
-                let title = format!("a missing `{sensor}` moves `{output}` to its fail-safe, whatever `{state}` holds");
-                c.error(title, c.written[rule].head.span, "this reads more than the device's own states").help(format!(
-                    "under a `take`, a rule that reads only a state of the same device bounds the fail-safe. \
-                     Or declare `{state}` with `stands`, to go by its last row while `{sensor}` is missing"
-                ))
-            });
-        }
     }
 
     fn lint_loose_latches(&mut self) {

@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Reason;
 use poletop_protocol::timing::{PATIENCE, REPEAT, TICK};
@@ -141,6 +142,12 @@ impl Port {
         } else {
             Tightness::WithinItsClaim
         }
+    }
+
+    /// With no `take`, nothing moves the fail-safe, so the plan has already compared the two.
+    pub fn is_tighter_than_its_failsafe(&self, (revision, kind): (Revision, &OutputKind), value: Number) -> bool {
+        let failsafe = self.scheduled.failsafe(revision, kind.failsafe());
+        failsafe.is_some_and(|failsafe| kind.take().is_none_or(|take| take.prefers(value, failsafe)))
     }
 
     /// Whether the answer lacks more gateways than the one in force.
