@@ -45,4 +45,17 @@ The brackets of a column that is read must now hold a zone or `local`. The cost 
 | Beside a bare date, a time of day is a number or a clock's time. | It is any cell of small numbers that is no date. |
 | An end is known by its name. | With `--each`, any later time that is not the row's end is refused, unless its name shows another zone or a time such as `issued`. |
 
-These are still guesses, and `Einheit` with `W` passes them. So each save of a schedule names every column that it ignores, but for remarks. A `put` has the first three rules, and does not name its ignored columns.
+Those were still guesses, and `Einheit` with `W` passed them all. A warning that named each ignored column was no cure.
+
+## A column must be understood
+
+The lists now say what is harmless, and no longer what is harmful. A mistake in them costs a refusal, where it cost a wrong value.
+
+| option | why not, or what it costs |
+| --- | --- |
+| Judge a cell by its content alone | Symbols of units are the same in most languages, but `annulé` and a site's name look alike. |
+| Refuse every column that is not named with `--ignore` | It is the only complete rule, and would have let us delete 150 lines. But it breaks each export with a name or a time of issue, and the operator who is asked about everything soon ignores `unit` too. |
+| **Refuse what is not understood** | Chosen. A remark passes, and so does a label, and a qualifier whose cell is understood to agree. A file with other columns needs `--ignore` once, in its script. |
+
+The guesses about unnamed columns, such as a bare count beside a date, have gone, since those columns are now refused anyway. A `put` has the same rule, and also passes the columns that the fact's saved file has.
+`each_column_that_is_ignored_is_named…` became `a_column_is_passed_over_only_if…`, in which `Generating Unit`, `stop` and `Power Factor` need `--ignore`.

@@ -3,8 +3,8 @@
 use csv::StringRecord;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Span};
-use poletop_language::conventions::{IF_A_REMARK, Qualifier, are_alike, plain, rank_as_a_bound, words};
-use poletop_language::{Diagnostic, Relation};
+use poletop_language::conventions::{IF_A_REMARK, Qualifier, are_alike, is_a_label, is_a_remark, plain, rank_as_a_bound, words};
+use poletop_language::{Diagnostic, Program, Relation};
 
 use crate::times::{Times, is_a_time_of_day, zone_named};
 use crate::{Declared, Options};
@@ -16,8 +16,6 @@ const WHEN: &[&str] = &["time", "timestamp", "datetime", "mtu", "date", "interva
 /// Parts of the names of columns whose numbers count through a day.
 const WITHIN_A_DAY: &[&str] =
     &["hour", "hr", "he", "hh", "minute", "min", "period", "interval", "slot", "position", "sp"];
-/// Parts of the names of columns that are ignored whatever they hold.
-const REMARKS: &[&str] = &["note", "comment", "remark"];
 /// Parts of the names of columns whose times are not those of their rows.
 const ASIDE: &[&str] = &["issue", "creat", "updat", "modif", "publish", "sent", "receiv", "generat", "run"];
 const DAY_S: i64 = 86_400;
@@ -65,6 +63,8 @@ enum Topic {
     },
     /// When the row was made, sent or the like.
     Aside,
+    /// Whose or what it is.
+    Label,
     Unknown,
 }
 
@@ -87,8 +87,12 @@ impl Layout {
             }
         }
         let names = Vec::from_iter(header.iter().map(without_zone));
+        let is_ignored = |&at: &usize| options.ignored.iter().any(|name| are_alike(name, &header[at]));
+        if let Some(&at) = values.iter().find(|at| is_ignored(at)) {
+            return Err(Diagnostic::error(format!("the column `{}` is needed, so it cannot be ignored", &header[at])).into());
+        }
         let best = |rank: &dyn Fn(&str) -> Option<(usize, usize)>| {
-            let free = (0..header.len()).filter(|at| !values.contains(at));
+            let free = (0..header.len()).filter(|at| !values.contains(at) && !is_ignored(at));
             let best = free.filter_map(|at| Some((rank(&names[at].0)?, at))).min().map(|(_, at)| at);
             match best.filter(|&at| header.iter().filter(|name| are_alike(name, &header[at])).count() > 1) {
                 Some(at) => Err(two_columns(&header[at])),
@@ -109,18 +113,21 @@ impl Layout {
         let zone =
             zone_of(&Vec::from_iter(from.into_iter().chain(until).map(|at| (&header[at], &names[at].1))), options)?;
         let is_read = |at: &usize| [from, until].contains(&Some(*at)) || values.contains(at);
+        if let Some(name) = options.ignored.iter().find(|name| !header.iter().any(|it| are_alike(it, name))) {
+            return Err(Diagnostic::error(format!("--ignore names `{name}`, and there is no such column")).into());
+        }
         let unread = |at: usize| {
             let (name, said) = &names[at];
             let may_be_the_end = matches!(said, Said::Nothing)
                 && rank_as_a_bound(name, FROM).is_none()
                 && !words(name).contains(&"local".into());
-            Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at])?, may_be_the_end })
+            Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at], declared.program)?, may_be_the_end })
         };
-        let unread = (0..header.len()).filter(|at| !is_read(at)).filter_map(unread).collect();
+        let unread = (0..header.len()).filter(|at| !is_read(at) && !is_ignored(at)).filter_map(unread).collect();
         Ok(Layout { width: header.len(), device: values.remove(0), from, until, values, zone, unread })
     }
 
-    /// No check can know every column that matters, so whoever saves the file is told of all but its remarks.
+    /// Whoever saves the file is told of each column that is passed over for what it seems to be.
     pub fn warning(&self, file: &str) -> String {
         let names =
             Vec::from_iter(self.unread.iter().filter(|it| !it.name.is_empty()).map(|it| format!("`{}`", it.name)));
@@ -153,7 +160,7 @@ impl Layout {
                     is_another_length(cell, until - from).then_some("that it has another length")
                 }
                 Topic::Days => (until - from > DAY_S + 3_600).then_some("that it holds only on some days"),
-                Topic::Time { .. } | Topic::Unknown
+                Topic::Time { .. }
                     if self.until.is_none() && column.may_be_the_end && cell.contains(':') =>
                 {
                     // Beside dates with no time of day, it is rather the start.
@@ -161,13 +168,22 @@ impl Layout {
                     let is_another_end = has_a_time && times.peek(cell).is_some_and(|at| from < at && at != until);
                     is_another_end.then_some("that it ends at another time")
                 }
-                Topic::Length | Topic::Time { .. } | Topic::Aside | Topic::Unknown => None,
+                Topic::Length | Topic::Time { .. } | Topic::Aside | Topic::Label | Topic::Unknown => None,
             };
-            if let Some(verdict) = verdict {
-                let title =
-                    format!("`{cell}` in the column `{}` would be ignored, and seems to say {verdict}", column.name);
-                return Err(Diagnostic::error(title).help(IF_A_REMARK).into());
-            }
+            let is_understood = match column.topic {
+                Topic::Qualifier(qualifier) => qualifier.understands(cell),
+                Topic::Unknown => false,
+                // `hourly_mode` and `generation` only look like the names of times.
+                Topic::Time { .. } | Topic::Length => cell.contains(|it: char| it.is_ascii_digit()),
+                Topic::Aside => is_a_time_of_day(cell) || times.peek(cell).is_some(),
+                Topic::Zone | Topic::Days | Topic::Label => true,
+            };
+            let meaning = match verdict {
+                Some(verdict) => format!("seems to say {verdict}"),
+                None if is_understood || cell.is_empty() => continue,
+                None => "may change what its row means".into(),
+            };
+            return Err(column.refusal(cell, &meaning, IF_A_REMARK));
         }
         Ok(())
     }
@@ -182,11 +198,8 @@ impl Layout {
         strays: &mut Strays,
     ) {
         for column in &self.unread {
-            let (is_named, is_the_end) = match column.topic {
-                Topic::Time { is_the_end } => (true, is_the_end && self.until.is_some()),
-                Topic::Unknown => (false, false),
-                _ => continue,
-            };
+            let Topic::Time { is_the_end } = column.topic else { continue };
+            let is_the_end = is_the_end && self.until.is_some();
             let side = usize::from(is_the_end);
             let written = if is_the_end { self.until } else { self.from.or(self.until) };
             strays.has_a_time_of_day[side] |= !written.is_some_and(|at| Times::is_midnight(&record[at]));
@@ -194,23 +207,20 @@ impl Layout {
                 continue;
             }
             let (cell, bound) = (record[column.at].trim(), [from, until][side]);
-            let count = if is_named { cell } else { cell.trim_start_matches(['H', 'E', 'h', 'e', ' ']) };
-            let is_a_count = (is_named || count.starts_with(|it: char| it.is_ascii_digit()))
-                && has_only_small_numbers(count)
-                && times.peek(cell).is_none();
-            let mut is_later_that_day =
-                || times.peek(cell).is_some_and(|at| (bound + 1..bound + DAY_S).contains(&at) && at != until);
-            // A row that begins at midnight and lasts for less than a day has no other use for a bare count.
-            let may_count = is_named || until - from < DAY_S - 3_600 && self.until.is_none() && !cell.contains('.');
-            if is_a_time_of_day(cell) || is_a_count && may_count || is_named && is_later_that_day() {
-                let title = format!(
-                    "`{cell}` in the column `{}` would be ignored, and the dates have no time of day",
-                    column.name
-                );
+            let is_a_count = has_only_small_numbers(cell) && times.peek(cell).is_none();
+            let is_later_that_day = |at| (bound + 1..bound + DAY_S).contains(&at) && at != until;
+            if is_a_time_of_day(cell) || is_a_count || times.peek(cell).is_some_and(is_later_that_day) {
                 let help = "write a date and its time of day in one cell, as in 2027-01-09 14:05. If this is only a remark, call it `note`";
-                strays.first[side] = Some((line, Diagnostic::error(title).help(help).into()));
+                strays.first[side] = Some((line, column.refusal(cell, "the dates have no time of day", help)));
             }
         }
+    }
+}
+
+impl Unread {
+    fn refusal(&self, cell: &str, why: &str, help: &str) -> Box<Diagnostic> {
+        let title = format!("`{cell}` in the column `{}` would be ignored, and {why}", self.name);
+        Diagnostic::error(title).help(format!("{help}, or give --ignore {:?}", self.name)).into()
     }
 }
 
@@ -284,7 +294,7 @@ fn zone_of(columns: &[(&str, &Said)], options: &Options) -> Checked<Option<TimeZ
 }
 
 /// `None` for a remark.
-fn topic_of(name: &str) -> Option<Topic> {
+fn topic_of(name: &str, program: &Program) -> Option<Topic> {
     let (whole, words) = (name, words(name));
     let (name, words) = (words.join(" "), Vec::from_iter(words.iter().map(|word| word.trim_end_matches('s'))));
     let has = |any: &[&str]| words.iter().any(|word| any.contains(word));
@@ -292,7 +302,8 @@ fn topic_of(name: &str) -> Option<Topic> {
     let is_the_end = has(UNTIL) || has(&["ending"]);
     Some(match Qualifier::named(whole).filter(|&it| it != Qualifier::Bound) {
         Some(qualifier) => Topic::Qualifier(qualifier),
-        None if has_part(REMARKS) => return None,
+        None if is_a_remark(whole) => return None,
+        None if words.last() == Some(&"by") => Topic::Label,
         None if has_part(ASIDE) && !has(WITHIN_A_DAY) => Topic::Aside,
         None if has(&["tz", "timezone", "zone", "offset"]) => Topic::Zone,
         None if has(&["duration", "length", "resolution"]) => Topic::Length,
@@ -302,6 +313,7 @@ fn topic_of(name: &str) -> Option<Topic> {
         None if is_the_end || has(FROM) || has(WITHIN_A_DAY) || has_part(&["hour", "time"]) => {
             Topic::Time { is_the_end }
         }
+        None if is_a_label(whole, program) => Topic::Label,
         None => Topic::Unknown,
     })
 }

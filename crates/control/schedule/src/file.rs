@@ -27,6 +27,8 @@ pub struct Options {
     pub dates: Option<Dates>,
     /// How long each row lasts, if there is no column for its end.
     pub each: Option<Span>,
+    /// The columns that change nothing, by the operator's word.
+    pub ignored: Vec<String>,
 }
 
 /// One device's rows, as they came.

@@ -18,7 +18,7 @@ fn read(text: &str, each: Option<&str>) -> Result<Upload, String> {
         "a.csv",
         text.as_bytes(),
         declared,
-        Options { zone: chicago(), dates: None, each: each.map(|it| it.parse().unwrap()) },
+        Options { zone: chicago(), each: each.map(|it| it.parse().unwrap()), ..Options::default() },
     )?;
     let grid = Grid::parse([("inverter".into(), "id,controller\ni1,c\ni2,c\n".into())]).unwrap();
     let upload = Upload::unpack(&upload.pack(), Memory::UNLIMITED).unwrap();
@@ -195,7 +195,7 @@ fn a_span_of_hours_is_not_taken_for_a_time_with_an_offset() {
 /// The start and the length of each row of the first device, in seconds from 2027-01-19 20:00 UTC, and its value.
 fn rows(text: &str, zone: Option<TimeZone>, each: Option<&str>) -> Result<Vec<(i64, i64, f64)>, String> {
     let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
-    let options = Options { zone, dates: None, each: each.map(|it| it.parse().unwrap()) };
+    let options = Options { zone, each: each.map(|it| it.parse().unwrap()), ..Options::default() };
     let (Upload(all), _) = Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope")?, options)?;
     Ok(all[0]
         .timetable
@@ -276,6 +276,12 @@ fn no_column_that_changes_the_meaning_of_a_row_is_ignored() {
         ("2027-01-19 14:00", "enabled", "0.0"),
         ("2027-01-19 14:00", "enabled", "nein"),
         ("2027-01-19 14:00", "cancelled", "2027-01-18"),
+        ("2027-01-19 14:00", "Einheit", "W"),
+        ("2027-01-19 14:00", "statut", "annulé"),
+        ("2027-01-19 14:00", "status", "annulé"),
+        ("2027-01-19 14:00", "unit", "Megavatios"),
+        ("2027-01-19 14:00", "run_mode", "test"),
+        ("2027-01-19 14:00", "", "MW"),
     ] {
         let error =
             rows(&format!("inverter,from,kw,{column}\ni1,{start},1,{cell}"), chicago(), Some("1h")).unwrap_err();
@@ -350,18 +356,23 @@ fn what_a_header_says_of_its_times_is_understood_or_refused() {
 }
 
 #[test]
-fn each_column_that_is_ignored_is_named_unless_it_is_a_remark() {
+fn a_column_is_passed_over_only_if_it_is_understood_or_the_operator_names_it() {
     let programs = [poletop_language::check("a.rules", PROGRAM).unwrap()];
-    let warning = |header: &str, cells: &str| {
+    let read = |header: &str, cells: &str, ignored: &[&str]| {
         let text = format!("inverter,from,kw,{header}\ni1,2027-01-19 14:00,1,{cells}");
-        let options = Options { zone: chicago(), dates: None, each: "1h".parse().ok() };
-        Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope").unwrap(), options).unwrap().1
+        let ignored = ignored.iter().map(|&it| it.into()).collect();
+        let options = Options { zone: chicago(), dates: None, each: "1h".parse().ok(), ignored };
+        Upload::read("a.csv", text.as_bytes(), Declared::find(&programs, "envelope").unwrap(), options).map(|it| it.1)
     };
     assert_eq!(
-        warning("Einheit,note,issued", "W,roof,2027-01-19 14:30"),
-        "warning: these columns of a.csv are ignored: `Einheit`, `issued`\n"
+        read("Site Name,note,issued", "Mill,roof,2027-01-19 14:30", &[]).unwrap(),
+        "warning: these columns of a.csv are ignored: `Site Name`, `issued`\n"
     );
-    assert_eq!(warning("Notes,", "roof,"), "");
+    assert_eq!(read("Notes,", "roof,", &[]).unwrap(), "");
+    let header = "unit,Generating Unit,enabled,cancelled,stop,time_utc,Power Factor";
     let harmless = "kilowatts,G1,1.0,0.0,2027-01-19 15:00,2027-01-19 20:00,0.95";
-    assert!(warning("unit,Generating Unit,enabled,cancelled,stop,time_utc,Power Factor", harmless).contains("`stop`"));
+    assert!(read(header, harmless, &[]).unwrap_err().contains("give --ignore \"Generating Unit\""));
+    assert!(read(header, harmless, &["generating unit", "stop", "Power Factor"]).unwrap().contains("`time_utc`"));
+    assert!(read("Einheit", "kW", &["Einheiten"]).unwrap_err().contains("there is no such column"));
+    assert!(read("note", "", &["kw"]).unwrap_err().contains("is needed"));
 }

@@ -39,6 +39,9 @@ pub struct Schedule {
     /// How long each row lasts, as in 5m, if the file has no `until`
     #[arg(long, requires = "from", value_name = "TIME", value_parser = each)]
     each: Option<jiff::Span>,
+    /// A column that changes the meaning of no row. Give it once for each
+    #[arg(long, requires = "from", value_name = "COLUMN")]
+    ignore: Vec<String>,
     /// End as soon as it is saved, without waiting for the gateways to have it
     #[arg(long, requires = "what", conflicts_with = "of")]
     no_wait: bool,
@@ -135,7 +138,7 @@ impl Schedule {
             Order::DayFirst => Dates::DayFirst,
             Order::MonthFirst => Dates::MonthFirst,
         });
-        let options = Options { zone: self.zone.clone(), dates, each: self.each };
+        let options = Options { zone: self.zone.clone(), dates, each: self.each, ignored: self.ignore.clone() };
         let bar = progress(file.metadata()?.len(), "Reading {wide_bar} {bytes}/{total_bytes}");
         let upload = Upload::read(&name, BufReader::with_capacity(1 << 20, bar.wrap_read(file)), declared, options);
         let (upload, ignored) = upload.map_err(as_error)?;

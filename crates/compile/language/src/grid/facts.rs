@@ -68,7 +68,7 @@ impl Grid {
     }
 
     /// The rows of a file that an operator wants to put. It is read as the fact's own file in a grid would be: other
-    /// columns are ignored unless they qualify a row, no two rows may share a key, and each error names its line.
+    /// columns must be known to change nothing, no two rows may share a key, and each error names its line.
     pub fn rows_to_put(&self, program: &Program, fact: &str, file: &Sheet) -> Result<Vec<NamedRow>, Diagnostics> {
         let fact = find_fact(program, fact)?;
         let mut errors = Diagnostics::default();
@@ -78,6 +78,7 @@ impl Grid {
             return Err(error.at(file.source(), file.header_span(), "nothing follows this header").into());
         }
         file.find_qualifiers(fact, Diagnostic::error, &mut errors);
+        self.refuse_unknown_columns(program, fact, file, &mut errors);
         let ids_of = |table: RelationId| {
             let naming = fact.columns.iter().zip(&columns).filter(|(column, _)| column.ty == Type::Id(table));
             let mut ids = FxHashSet::from_iter(

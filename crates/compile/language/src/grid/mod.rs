@@ -33,7 +33,7 @@ pub use text::{CsvText, Splice};
 pub mod conventions {
     pub use super::cells::{bad_value, may_group_thousands, number};
     pub use super::names::{are_alike, of_file, plain};
-    pub use super::qualifiers::{IF_A_REMARK, Qualifier, rank_as_a_bound, words};
+    pub use super::qualifiers::{IF_A_REMARK, Qualifier, is_a_label, is_a_remark, rank_as_a_bound, words};
     pub use super::sheet::opening;
 }
 

@@ -1,6 +1,8 @@
 //! Columns that nothing reads, though they change what a row means: `enabled`, `unit` or `until`, for example.
+//!
+//! No list can have every such name, in every language. So a file that is to be saved may have only columns that are understood.
 
-use super::names::{letters, plain};
+use super::names::{are_alike, letters, plain};
 use super::{Grid, Sheet, cells};
 use crate::{Diagnostic, Diagnostics, Kind, Number, Program, Relation};
 
@@ -25,6 +27,14 @@ const VOID: &[&str] = &[
     "void",
     "withdrawn",
 ];
+const SOUND: &[&str] = &["ok", "active", "approved", "confirmed", "enabled", "final", "firm", "published", "valid"];
+const INWARDS: &[&str] = &["import", "consumption", "charge", "load"];
+const OUTWARDS: &[&str] = &["export", "generation", "discharge"];
+/// Parts of the names of columns that are ignored whatever they hold.
+const REMARKS: &[&str] = &["note", "comment", "remark"];
+/// The last words of columns that only tell whose or what a row is, as in `Site Name` and `issued_by`.
+const LABELS: &str = "name id label description reason ticket reference ref source author by crew owner operator customer \
+    site address location latitude longitude serial nmi mpan feeder bus substation transformer price";
 /// The parts of a unit, each as it may be written and as its symbol.
 const PREFIXES: &[(&str, &str)] =
     &[("", ""), ("k", "k"), ("kilo", "k"), ("m", "m"), ("ma", "m"), ("mega", "m"), ("g", "g"), ("giga", "g")];
@@ -96,6 +106,18 @@ impl Qualifier {
         })
     }
 
+    /// Whether [`Qualifier::verdict`] can tell what the cell means.
+    pub fn understands(self, cell: &str) -> bool {
+        let word = String::from_iter(letters(cell));
+        match self {
+            Qualifier::Status => SOUND.contains(&&*word) || VOID.contains(&&*word),
+            Qualifier::Unit => symbol_of(&word).is_some(),
+            Qualifier::Factor => cells::number(cell).is_ok(),
+            Qualifier::Direction => INWARDS.contains(&&*word) || OUTWARDS.contains(&&*word),
+            Qualifier::Counts | Qualifier::DoesNotCount | Qualifier::Bound => true,
+        }
+    }
+
     /// What this cell says of a row of the relation, if that is not what its other cells say by themselves.
     pub fn verdict(self, cell: &str, relation: &Relation) -> Option<&'static str> {
         let word = String::from_iter(letters(cell));
@@ -116,8 +138,7 @@ impl Qualifier {
             }
             Qualifier::Factor => (number().is_some_and(|it| it != Number::ONE), "that its value is scaled"),
             Qualifier::Direction => {
-                let is_inwards = ["import", "consumption", "charge", "load"].contains(&&*word);
-                (is_inwards && !is_named(&word), "that its value is for the other direction")
+                (INWARDS.contains(&&*word) && !is_named(&word), "that its value is for the other direction")
             }
             Qualifier::Bound => {
                 let is_a_time =
@@ -127,6 +148,18 @@ impl Qualifier {
         };
         applies.then_some(verdict)
     }
+}
+
+pub fn is_a_remark(column: &str) -> bool {
+    REMARKS.iter().any(|part| column.to_lowercase().contains(part))
+}
+
+/// Whether it only describes its row: by its last word, or since it is named like one of the program's tables or their columns.
+pub fn is_a_label(column: &str, program: &Program) -> bool {
+    let tables = program.relations.iter().filter(|it| it.kind == Kind::Table);
+    let mut names = tables.flat_map(|it| it.columns.iter().map(|column| &column.name).chain([&it.name]));
+    let words = words(column.split(['(', '[']).next().unwrap_or_default());
+    names.any(|name| are_alike(name, column)) || words.last().is_some_and(|it| LABELS.split(' ').any(|label| label == it))
 }
 
 /// In lower case. `EventStatus`, `event_status` and `Event Status` all have two.
@@ -183,6 +216,20 @@ impl Sheet {
 }
 
 impl Grid {
+    /// Refuses each column of a file to put that is not read, unless all its cells are understood or the saved fact has it too.
+    pub(super) fn refuse_unknown_columns(&self, program: &Program, fact: &Relation, file: &Sheet, errors: &mut Diagnostics) {
+        let is_saved = |name: &str| self.sheets.get(&fact.name).is_some_and(|it| it.header().any(|own| are_alike(own, name)));
+        let is_read = |name: &str| fact.columns.iter().any(|column| are_alike(&column.name, name));
+        for (column, name) in file.header().enumerate().filter(|(_, it)| !is_read(it) && !is_saved(it) && !is_a_remark(it)) {
+            let (qualifier, is_a_label) = (Qualifier::named(name), is_a_label(name, program));
+            let is_understood = |cell: &str| cell.is_empty() || qualifier.map_or(is_a_label, |it| it.understands(cell));
+            if let Some(row) = (0..file.row_count()).find(|&row| !is_understood(file.cell(row, column).trim())) {
+                let title = format!("the column `{name}` is not read, and may change what this row means");
+                errors.add(|| Diagnostic::error(title).at(file.source(), file.cell_span(row, column), "").help(IF_A_REMARK));
+            }
+        }
+    }
+
     pub(super) fn warn_of_qualifiers(&self, program: &Program, warnings: &mut Diagnostics) {
         for relation in program.relations.iter().filter(|it| matches!(it.kind, Kind::Table | Kind::Fact)) {
             if let Some(sheet) = self.sheets.get(&relation.name) {

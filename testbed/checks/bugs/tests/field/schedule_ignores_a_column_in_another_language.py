@@ -5,7 +5,7 @@ a thousand times too high, or though it is cancelled. Each should be refused.
 """
 
 from rig.grids.yard import SCHEDULED, Yard
-from rig.story import WITHOUT, main, size, write
+from rig.story import WITHOUT, main, write
 from rig.sunspec import SunSpec, older
 
 COLUMNS = {"unit": "W", "status": "cancelled"} if WITHOUT else {"Einheit": "W", "statut": "annulé"}
@@ -20,7 +20,10 @@ def story(poletop):
             wrong.append(f"with `{column}` of `{cell}`, it is saved")
             if f"are ignored: `{column}`" not in saving.said:
                 wrong.append(f"nothing is said of `{column}`")
-    size(len(wrong))
+    write("envelope.csv", "inverter,from,kw,Anlage", "pv1,2030-06-21T13:00Z,0.5,Dach")
+    saving = yard.run("schedule envelope --from envelope.csv --no-wait --each 1h --ignore Anlage")
+    if saving.returncode:
+        wrong.append(f"a column that the operator has said to ignore is refused: {saving.said}")
     return wrong
 
 
