@@ -45,7 +45,8 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 
 ## What is left
 
-- A gateway that restarts while its plan is early, or has only just been given the device, has no last write to go by. It writes that plan's fail-safe. The story `a_restart_writes_an_early_plans_failsafe` shows it. The disk would have to keep the last whole plan's.
+- A gateway with an empty or old disk, or one that has only just been given the device, has no last write to go by. Once its wait for rows is over, it writes the early plan's fail-safe.
+  It sees the same whether the missing rows are an envelope of 0 or concern another device, and whether or not the device still has another start's lease, which promise 2 says must end.
 - A `hold` command or a state of an early plan waits only if it is higher than the last.
 - Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
 - In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own. It has about 39,000 states, for every history of two events.
@@ -59,6 +60,8 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   An old test that damages each byte of an assignment led to it. The model now has both sites at one revision.
 - **An early plan's fail-safe was written,** though its values were held back. So a deleted tag still overtook a lower schedule, at 1.5 kW for 10 s. The model gives an output no fail-safe.
   An output now keeps the fail-safe of its last write until the plan's manifest is whole. Under `take max` an early plan changes nothing.
+  A restart forgot that, and wrote 1.5 kW again. The disk already listed the fail-safes that its assignment would not tell the next start of, so this one joins that list, in the same save as the early assignment.
+  To save an assignment only once it is whole would have been simpler, but a tag that had come early would then be lifted by a restart.
 - **An early plan's answers were taken the moment that its rows came,** though they rested on the rows before. They now need readings from after that. The model gives a value no age.
 - **A lifted override never ended** at a gateway that had been off, if the newest manifest no longer covered its save. Its host had an older one that did, and so dropped the piece without telling the keepers.
   The gateway refused that one for its age. It now keeps it, as its host does.

@@ -12,7 +12,6 @@ use super::claimants::Membership;
 use super::writer::Term;
 use super::{Port, Right};
 use crate::outside::Outside;
-use crate::saves::Saves;
 use crate::{Action, Instant, Source, Write, sent};
 
 impl Port {
@@ -82,7 +81,7 @@ impl Port {
         }
         if last.is_unnumbered() {
             if matches!(self.right, Right::Failsafe | Right::Write) {
-                let (revision, declared) = newest.unwrap_or((last.revision, self.declared_failsafe()));
+                let (revision, declared) = self.kept_failsafe.or(newest).unwrap_or((last.revision, self.declared_failsafe()));
                 self.fail_safe_unnumbered(revision, declared, out);
             }
             return;
@@ -105,19 +104,22 @@ impl Port {
     }
 
     /// Gives it its fail-safe, if nobody has spoken for it, in the way that the gateway has a right to.
-    pub(super) fn fail_safe_if_due(&mut self, saves: &Saves, out: &mut Outside) {
+    pub(super) fn fail_safe_if_due(&mut self, out: &mut Outside) {
         let moved_to = self.moved_to.take();
         let Some((revision, failsafe)) = self.failsafe_due() else { return self.leave_alone(out) };
         let bounded = self.bounding.allowed.bound(failsafe);
         match self.right {
             _ if self.awaits_its_rows(out) => {}
             Right::Failsafe => self.fail_safe_unnumbered(revision, failsafe, out),
+            // No write under that revision can be numbered any more.
+            Right::Write if self.kept_failsafe.is_some() && self.last().is_none() => {
+                self.fail_safe_unnumbered(revision, failsafe, out)
+            }
             Right::IfVacant if self.writer.if_vacant != Some(bounded) => {
                 self.writer.if_vacant = Some(bounded);
                 self.writer.tell(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)), out);
             }
             Right::Write if self.is_merging() => {}
-            Right::Write if saves.is_early(revision) && self.would_have_a_looser_failsafe(failsafe) => {}
             Right::Write if revision >= self.floor && out.has_come(self.unspoken_from(bounded)) => {
                 // A later plan's fail-safe would shut out that plan's answers. But a thief may have sealed one from before a revocation.
                 let moved_to = moved_to.filter(|it| it.0 == self.floor && it.0.generation() == revision.generation());

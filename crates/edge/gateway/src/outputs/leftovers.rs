@@ -37,7 +37,7 @@ impl Outputs {
                 out.now,
             );
             let port = &mut self.ports[port];
-            port.writer.owed = Some((revision, failsafe));
+            (port.writer.owed, port.kept_failsafe) = (Some((revision, failsafe)), Some((revision, failsafe)));
             port.dropping = port.dropping.map(|it| Dropping { was_made_safe: false, ..it });
         }
     }
@@ -64,7 +64,8 @@ impl Port {
         match (&self.assigned, self.dropping) {
             (_, Some(_)) => self.failsafe_due(),
             (None, None) => self.writer.owed.or(self.undelivered).or_else(running),
-            (Some(_), None) => self.writer.owed.or_else(running).filter(|_| !self.is_leased()),
+            (Some(_), None) if self.is_leased() => self.kept_failsafe,
+            (Some(_), None) => self.writer.owed.or_else(running),
         }
     }
 

@@ -143,6 +143,10 @@ impl Port {
     }
 
     fn write_the_merge(&mut self, out: &mut Outside) {
+        // Only the disk knows what its programs claimed before their plans came early.
+        if self.kept_failsafe.is_some() && self.last().is_none_or(Write::is_unnumbered) {
+            return;
+        }
         let (terms, soon) = ((self.take(), self.bounding.allowed), out.now + LEAD);
         let (mut time, (mut claims, mut places)) = (out.now, self.claims_at(out.now, out));
         let live = || claims.iter().map(|claim| claim.expires).filter(|&end| time < end);

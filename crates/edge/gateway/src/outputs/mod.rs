@@ -88,6 +88,8 @@ pub struct Port {
     pub floor: Revision,
     /// The revision and the fail-safe of the plan whose deadline has just come, which need not be the newest.
     moved_to: Option<(Revision, Number)>,
+    /// While the newest plan is early and has a looser fail-safe: the revision and the fail-safe that it keeps. The disk has them too.
+    kept_failsafe: Option<(Revision, Number)>,
     /// A new output starts as if it had just had a whole answer, so that a plan which is still rolling out does not
     /// give it a needless fail-safe.
     pub basis: Basis,
@@ -308,6 +310,7 @@ impl Port {
             moved_to: None,
             waiting_since: None,
             moved: (Instant::LONG_AGO, 0),
+            kept_failsafe: None,
             basis,
             reach: Reach::default(),
             trail: Trail::default(),
@@ -331,13 +334,14 @@ impl Port {
 
     fn advance(&mut self, saves: &Saves, out: &mut Outside) {
         self.follow_schedules(out);
+        self.keep_a_tighter_failsafe(saves);
         self.writer.lapse_if_due(out);
         self.pay_if_held(out);
         // It has been dropped, or the host that gave its command has been revoked.
         if !self.is_served() || self.writer.backers.iter().all(|&(_, until)| until <= out.now) {
             held::withdraw(&mut self.writer, out);
         }
-        self.fail_safe_if_due(saves, out);
+        self.fail_safe_if_due(out);
         // It has left that plan for one that declares it `hold`, and that has had nothing to write.
         if self.last().is_some_and(|last| last.revision < self.basis.revision) {
             self.writer.end_lease(out);
@@ -417,9 +421,9 @@ impl Port {
         Some((*revision, self.scheduled.failsafe(*revision, kind.failsafe())?))
     }
 
-    /// The same, unless it has been dropped and has had that.
+    /// The same, unless that is too early, or it has been dropped and has had that.
     fn failsafe_due(&self) -> Option<(Revision, Number)> {
-        self.assigned_failsafe().filter(|_| !self.has_its_last_failsafe())
+        self.kept_failsafe.or(self.assigned_failsafe()).filter(|_| !self.has_its_last_failsafe())
     }
 
     /// The value in force, and what is deciding it. `None` for a state, and for an output that has never been written or
