@@ -13,7 +13,6 @@ These still ask less than they did.
 | `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` has become a known issue. | It allowed no such fail-safe in 120 draws, and passed at `1dd232bf`. It now allows three. Today's build had one, and the earlier build none in 360 other draws, so it may be a regression. | Play the same draws on both builds, and cure any difference. |
 | The half of `explain_foretells_the_busiest_boards_bytes…` with `local` gateways has become a known issue. | 1.7 times on the mean, where one draw had to be within 1.5. [The cause is known](bugs/explain-leaves-out-the-proofs-of-order.md). | Count the proofs in the cost model. |
 | A lifted stop can come back after 64 later ones, until a leader hears of it. | Any node used to end it after a hundred. It now has a known issue. | End it with no leader. |
-| The search declares every random output but `limit` as `stop none`. | No random program tests a stop of other outputs. Its pinned seed of a dropped output under a stop may test nothing. | Declare `stop 0`, which no later program loosens. |
 
 These were weaker, and have been mended. The reader read each mend.
 
@@ -56,7 +55,7 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | Wide bands must save 2% over twelve draws, where they had to save anything in each of three. | One draw's losses can outweigh it. | Yes on the whole, though one draw may now go the other way. |
 | Four of the first seeds with rare faults are excused `bystanders`, and a known issue counts them. | They meet the deaf gateway's open bug. | Yes. They ask all that they did. A bound of 48 among 50 outputs says little. |
 | The plant runs equipment's timers at devices that no gateway samples. | A dropped output never lapsed, so a right write looked like a duplicate. | Yes. No excuse is added. |
-| An open scenario is bounded on the mean of six seeds, with the same bounds. | One draw [gave 4 or 162](bounds-from-one-draw.md). | Stricter than at `1dd232bf`, where none had a bound. A void draw fails no story that is `chance`, as before. |
+| An open scenario is bounded on the mean of six seeds, with the same bounds. | One draw [gave 4 or 162](bounds-from-one-draw.md). | Stricter than at `1dd232bf`, where none had a bound. A void draw now fails it. |
 | The story `tag_without_take_lets_go` demands a refusal, where a warning did. | Such a program is refused. | Stricter. |
 | `a_gateway_that_is_moved_to_a_dark_area…` has become a known issue. | It always asserted that the others fail safe, which `bystanders` rightly fails. | Yes. Its faults and assertions are the same, and every other check must pass. |
 | The test of deep formulas counts instructions. | Times failed by luck. | Yes: the same programs and factor, with no best of 50. It cannot see a cost that is only in the cache. |
@@ -69,6 +68,20 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | Two stories' wild readings are `0xfff0`, not `0xffff`. | That now means no value. | Yes. They would otherwise test nothing. |
 | The test of a lift through a rotation waits for a new manifest, where it waited for a new lift. | Lifts have no seals of their own. | Yes. |
 | Repeated changes must warn that they are not in force, some programs gain `take min`, maps gain `signs_of_life`, bulk saves say `--no-wait`, and the console's tests answer a new question. | New refusals and warnings. | Yes. |
+
+## Late changes
+
+Another reader (a model), who wrote none of these, checked them afterwards.
+
+| change | is it as strict? |
+| --- | --- |
+| A state that is played back bounds the fail-safe. | Yes. No test changed. Only a simulation can make a sensor stand in for a state, so no real gateway reads another bound. |
+| A rule of `plain` in `cases/second-tags` gained a reading. | **No.** It showed that with no `take` a rule that needs no reading bounds nothing, which programs in force still rely on. `with_no_take_a_candidate_that_needs_no_reading_bounds_no_failsafe` now shows that. |
+| The test of freed memory has a process of its own. | Yes. Its body is the same, and other tests' memory can no longer raise its baseline. |
+| The console's test reads the first row of the feeders' panel. | Yes. It demands the same row. It never meant to assert that there is no alarm, though why there was one is not known. |
+| `stop_leaves_a_battery_discharging` waits 3 s before the stop. | Yes. It asserts the same, and now always meets the case in which the stop must be confirmed. |
+| `restore_of_the_right_backup_leaves_out_its_schedules` saves with `--yes`. | **No.** All its saves did, so a refusal before the loss, or after the right restore, would have passed. Only the save that does drop lost rows says so now. That one is stricter, since the right row can then come only from the backup. |
+| The wait for a newer assignment runs from the first word of it. | Yes. No test changed. |
 
 ## The 21 rows of wrong or missed values
 
