@@ -47,7 +47,6 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 
 - A gateway with an empty or old disk, or one that has only just been given the device, has no last write to go by. Once its wait for rows is over, it writes the early plan's fail-safe.
   It sees the same whether the missing rows are an envelope of 0 or concern another device, and whether or not the device still has another start's lease, which promise 2 says must end.
-- A `hold` command or a state of an early plan waits only if it is higher than the last.
 - Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
 - In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own. It has about 39,000 states, for every history of two events.
 - Of 320 new seeds from 79.9, 117.9, 118.9 and 137.9 million, nine were late or left a bystander in fail-safe, and one ran out of time. Four more are not traced, or not to manifests:
@@ -62,6 +61,8 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   An output now keeps the fail-safe of its last write until the plan's manifest is whole. Under `take max` an early plan changes nothing.
   A restart forgot that, and wrote 1.5 kW again. The disk already listed the fail-safes that its assignment would not tell the next start of, so this one joins that list, in the same save as the early assignment.
   To save an assignment only once it is whole would have been simpler, but a tag that had come early would then be lifted by a restart.
+- **An early plan's `hold` command waited only if it was higher, and its states not at all.** A deleted tag could so send `open` to 0 ahead of the rows that kept it at 1. Any change of those now waits, if it could depend on a schedule.
+  To hold up all of them would have been simpler, but a latch that reads only a voltage would then not trip while a day of envelopes was on its way.
 - **An early plan's answers were taken the moment that its rows came,** though they rested on the rows before. They now need readings from after that. The model gives a value no age.
 - **A lifted override never ended** at a gateway that had been off, if the newest manifest no longer covered its save. Its host had an older one that did, and so dropped the piece without telling the keepers.
   The gateway refused that one for its age. It now keeps it, as its host does.

@@ -125,6 +125,8 @@ struct Rules {
     outputs: Arc<[Output]>,
     /// By output.
     is_local: Vec<bool>,
+    /// By output: whether it could depend on a schedule of this gateway.
+    reads_rows: Vec<bool>,
 }
 
 impl Rules {
@@ -155,6 +157,7 @@ impl Computation {
             inputs: Arc::default(),
             outputs: Arc::default(),
             is_local: Vec::new(),
+            reads_rows: Vec::new(),
         };
         Computation::of_rules(rules, Some(number), memory)
     }
@@ -167,6 +170,7 @@ impl Computation {
         let rules = Rules {
             depth: duty.depth,
             timing: duty.timing.of_frames(),
+            reads_rows: devices::find_readers_of_rows(duty, &circuit),
             circuit: Arc::new(circuit),
             below: vec![Below::of_duty(duty)],
             has_own_lane,

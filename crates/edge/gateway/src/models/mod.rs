@@ -90,6 +90,7 @@ fn offer(
             oldest,
             rewired_after,
         },
+        rests_on_rows: false,
         is_partial: false,
         is_whole: true,
         short_until: Instant::NEVER,

@@ -34,6 +34,8 @@ pub struct Offer<'a> {
     pub distrusted: Option<Command>,
     pub grant: Grant<'a>,
     pub route: Route<'a>,
+    /// Whether it could depend on any schedule.
+    pub rests_on_rows: bool,
     /// Whether it could depend on an optional reading of a gateway that it lacks.
     pub is_partial: bool,
     /// Whether no gateway that it could depend on, and lacks, is known to be alive.
@@ -111,7 +113,7 @@ impl Outputs {
     fn rests_on_replaced_rows(&self, port: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
         let replaced = self.saves.rows_missed_by(offer.grant.revision, offer.grant.oldest)?;
         let wait = Wait { needs_readings_after: Some(replaced), ..Wait::because(Reason::LacksRows) };
-        (port.would_be_raised_by(&offer.command, now) || port.would_have_a_looser_value(&offer.command, now))
+        (port.would_be_raised_by(offer, now) || port.would_have_a_looser_value(&offer.command, now))
             .then_some(wait)
     }
 

@@ -201,6 +201,31 @@ fn no_restart_writes_the_looser_failsafe_of_a_plan_that_has_come_ahead_of_earlie
 }
 
 #[test]
+fn an_early_plan_gives_no_command_that_may_rest_on_the_rows_that_it_has_overtaken() {
+    use poletop_plan::{OutputKind, Repeats};
+    let held = |revision| Plan {
+        inputs: scheduled(revision).inputs,
+        ..Plan::new(revision, [crate::host::output("open", OutputKind::Hold(Repeats::IfNotShown))])
+    };
+    let mut rig = Rig::new(held(1));
+    rig.hand("keeper", 1, 20, &[("i", 9.0)]);
+    let command = |rig: &mut Rig, open| {
+        for _ in 0..5 {
+            rig.wait(TICK);
+            rig.answer(0, Answer { shares_rows: true, ..[set(open)].into() });
+        }
+        rig.last().value.to_f64()
+    };
+    assert_eq!([1.0; 2].map(|open| command(&mut rig, open))[1], 1.0);
+    let later = bundle("keeper", 1, 21, booklet(&[("i", 5.0)]));
+    rig.save(|manifest| manifest.bundle = Some(later.mark()));
+    rig.deploy(held(2));
+    assert_eq!(command(&mut rig, 0.0), 1.0);
+    rig.send_rows(&later);
+    assert_eq!(command(&mut rig, 0.0), 0.0);
+}
+
+#[test]
 fn rows_that_no_manifest_names_are_followed_only_if_the_leader_has_none_that_does() {
     use poletop_plan::manifest::{Summary, Version};
     use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
