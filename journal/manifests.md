@@ -42,6 +42,9 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 - An `--at-least` waits for its manifest, and so for any slice or rows that were saved before it.
 - While the keepers have lost part of their log, they have no plan and so make no manifest. A lift is then saved with a warning, and is obeyed after the next deploy, rollback or restore.
 - A gateway that comes back with a stop from before 64 later lifts by name spreads it, for the few seconds until the keepers list it again.
+  To a node, that looks just like a new stop from a keeper that reaches no leader, which must hold. Only a list with no end could tell them apart. Two other ways were weighed and not built.
+  A leader could seal the position that the stop is about to have, but a later term would then cover a stop that was never committed, and end it. Or the gateway could keep the stop to itself until it
+  has a newer manifest, which may show that it has been covered. That would not help a pole that was off, and would keep a real stop from restored keepers.
 
 ## What is left
 
@@ -49,8 +52,7 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   It sees the same whether the missing rows are an envelope of 0 or concern another device, and whether or not the device still has another start's lease, which promise 2 says must end.
 - Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
 - In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own. It has about 39,000 states, for every history of two events.
-- Of 320 new seeds from 79.9, 117.9, 118.9 and 137.9 million, nine were late or left a bystander in fail-safe, and one ran out of time. Four more are not traced, or not to manifests:
-  79900022 (`order`, an old disk), 79900010 and 79900046 (a stop at an output other than `limit`), and 118900059 (`stale`: an older plan's lower fail-safe amid deploys).
+- Of 320 new seeds from 79.9, 117.9, 118.9 and 137.9 million, nine were late or left a bystander in fail-safe, and one ran out of time. Four more [were traced later](bugs/six-seeds-of-the-fourth-round.md).
 
 ## What went wrong
 

@@ -467,6 +467,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Control returns late after many faults on good links](control-returns-late-after-many-faults-on-good-links.md) **Open.**
 - [Restarted hosts keep an override with two bounds from a gateway](restarted-hosts-keep-an-override-from-a-gateway.md)
 - [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
+- [Six seeds that the fourth round's first search left untraced](six-seeds-of-the-fourth-round.md)
 - [Each host's reminder began the wait again](each-hosts-reminder-began-the-wait-again.md)
 - [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
 - [An old disk's fail-safe was written after later plans](an-old-disks-failsafe-outlived-later-plans.md)

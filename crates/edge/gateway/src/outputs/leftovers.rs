@@ -5,6 +5,7 @@
 //! lease that an earlier start may have left, which only the disk can tell.
 
 use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::{Output, OutputKind, Revision};
 
 use super::{Outputs, Port, Right};
@@ -73,13 +74,20 @@ impl Port {
     pub(super) fn pay(&mut self, holds_the_device: bool, out: &mut Outside) {
         let Some((revision, failsafe)) = self.writer.owed else { return };
         match self.right {
-            Right::None if !holds_the_device => self.writer.owed = None,
-            Right::None => self.fail_safe_unnumbered(revision, failsafe, out),
-            Right::Failsafe | Right::Write if self.assigned.is_none() => {
-                self.fail_safe_unnumbered(revision, failsafe, out)
+            Right::None if !holds_the_device => {
+                self.writer.owed = None;
+                return;
             }
-            _ => {}
+            Right::None => {}
+            Right::Failsafe | Right::Write if self.assigned.is_none() => {}
+            _ => return,
         }
+        // An override bounds the fail-safe, but is no reason to replace a settled value at a device that has left.
+        if self.assigned.is_none() && self.bounding.is_overridden() {
+            let (device, output) = (self.device.clone(), self.name.clone());
+            out.actions.push_back(Action::Bound { device, output, allowed: Allowed::ANYTHING });
+        }
+        self.fail_safe_unnumbered(revision, failsafe, out);
     }
 
     /// The same for one that is now declared `hold`, once answers have had their turn. A command takes the place of that fail-safe.

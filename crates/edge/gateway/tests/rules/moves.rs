@@ -134,6 +134,18 @@ fn a_holder_that_has_just_started_waits_for_the_last_starts_requests_and_writes_
 }
 
 #[test]
+fn a_stop_has_no_settled_value_replaced_at_a_device_that_left_while_the_gateway_was_down() {
+    let mut rig = limited();
+    rig.hosts.iter_mut().for_each(|host| host.plan = Plan::new(2, []));
+    rig.restart(rig.disk.clone());
+    take_the_device(&mut rig);
+    rig.impose(crate::overrides::at_most(0.0));
+    rig.wait(START);
+    assert_eq!((rig.written(), rig.only_ends_a_lease), (vec![(0.0, Lapse)], true));
+    assert!(rig.allowed.includes(Number::from_f64(1.5)));
+}
+
+#[test]
 fn an_output_that_was_dropped_while_the_gateway_was_down_gets_its_failsafe_unless_its_device_is_anothers() {
     for is_its_own in [true, false] {
         let mut rig = limited();

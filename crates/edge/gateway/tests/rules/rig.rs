@@ -8,6 +8,7 @@ use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::write::{Delivery, Sending};
+use poletop_plan::overrides::Allowed;
 use poletop_plan::{Command, Contact, Timing, TreeName};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::link::{Route, Unsecured};
@@ -92,6 +93,8 @@ pub struct Rig {
     pub must_not_raise: bool,
     /// Whether it is withheld from one whose timer shows that its value was meant to stay.
     pub only_ends_a_lease: bool,
+    /// What the driver has been told to keep the device within.
+    pub allowed: Allowed,
     pub takes_writes: bool,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
@@ -151,6 +154,7 @@ impl Rig {
             is_driven: false,
             must_not_raise: false,
             only_ends_a_lease: false,
+            allowed: Allowed::ANYTHING,
             takes_writes: true,
             shown: 0,
             due: now,
@@ -294,7 +298,7 @@ impl Rig {
                 }
                 self.writes.push((self.now, write));
             }
-            Action::Met { .. } => {}
+            Action::Bound { allowed, .. } => self.allowed = allowed,
             Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
             Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
