@@ -1,12 +1,13 @@
 //! Whether the keepers were right to refuse a request.
 //!
 //! A random program of the second edition is known to be valid only with the first facts. A later fact may, for example,
-//! put a fail-safe outside its output's range. That is the one reason to refuse, and the reference decides it.
+//! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
+//! hold an output which a deploy declares `hold`.
 
-use poletop_language::{Model, check};
+use poletop_language::{Model, Role, Stop, check};
 use poletop_record::{Answer, Operation, Record, Replay, Saved};
 use poletop_reference::Reference;
-use poletop_scenario::{Happening, Request, Scenario};
+use poletop_scenario::{Happening, Overriding, Request, Scenario};
 
 /// Whether the request would have made some revision invalid that may have been in force while it was being judged.
 pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bool {
@@ -25,7 +26,7 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
         history[..saved].iter().for_each(|(_, earlier)| _ = replay.apply(earlier));
         replay.apply(request).is_some_and(|saved| match request {
             Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
-            _ => is_invalid_with_its_facts(saved),
+            _ => is_invalid_with_its_facts(saved) || escapes_a_stop(saved, record, refused),
         })
     })
 }
@@ -46,4 +47,14 @@ fn is_invalid_with_its_facts(Saved { program, grid }: &Saved) -> bool {
     check(&program.name, &program.text).is_ok_and(|program| {
         !Model::bind(&program, grid).is_ok_and(|model| Reference::prepare(&program, &model).is_ok())
     })
+}
+
+fn escapes_a_stop(saved: &Saved, record: &Record, refused: &Operation) -> bool {
+    let relations =
+        |Saved { program, .. }: &Saved| check(&program.name, &program.text).into_iter().flat_map(|it| it.relations);
+    let mut overrides = record.run.overrides.iter().filter(|it| it.operation.sent <= refused.answered);
+    let stopped = record.revisions.values().flat_map(relations).filter(|it| matches!(it.stop, Stop::At(_)));
+    let stopped = Vec::from_iter(stopped.map(|it| it.name));
+    overrides.any(|it| matches!(&it.asked, Overriding::Override(terms) if terms.is_a_stop()))
+        && relations(saved).any(|it| it.role == Role::Hold && stopped.contains(&it.name))
 }

@@ -3,7 +3,9 @@
 use csv::StringRecord;
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Span};
-use poletop_language::conventions::{IF_A_REMARK, Qualifier, are_alike, is_a_label, is_a_remark, plain, rank_as_a_bound, words};
+use poletop_language::conventions::{
+    IF_A_REMARK, Qualifier, are_alike, is_a_label, is_a_remark, plain, rank_as_a_bound, words,
+};
 use poletop_language::{Diagnostic, Program, Relation};
 
 use crate::times::{Times, is_a_time_of_day, zone_named};
@@ -89,7 +91,9 @@ impl Layout {
         let names = Vec::from_iter(header.iter().map(without_zone));
         let is_ignored = |&at: &usize| options.ignored.iter().any(|name| are_alike(name, &header[at]));
         if let Some(&at) = values.iter().find(|at| is_ignored(at)) {
-            return Err(Diagnostic::error(format!("the column `{}` is needed, so it cannot be ignored", &header[at])).into());
+            return Err(
+                Diagnostic::error(format!("the column `{}` is needed, so it cannot be ignored", &header[at])).into()
+            );
         }
         let best = |rank: &dyn Fn(&str) -> Option<(usize, usize)>| {
             let free = (0..header.len()).filter(|at| !values.contains(at) && !is_ignored(at));
@@ -121,7 +125,12 @@ impl Layout {
             let may_be_the_end = matches!(said, Said::Nothing)
                 && rank_as_a_bound(name, FROM).is_none()
                 && !words(name).contains(&"local".into());
-            Some(Unread { at, name: header[at].trim().into(), topic: topic_of(&header[at], declared.program)?, may_be_the_end })
+            Some(Unread {
+                at,
+                name: header[at].trim().into(),
+                topic: topic_of(&header[at], declared.program)?,
+                may_be_the_end,
+            })
         };
         let unread = (0..header.len()).filter(|at| !is_read(at) && !is_ignored(at)).filter_map(unread).collect();
         Ok(Layout { width: header.len(), device: values.remove(0), from, until, values, zone, unread })
@@ -160,9 +169,7 @@ impl Layout {
                     is_another_length(cell, until - from).then_some("that it has another length")
                 }
                 Topic::Days => (until - from > DAY_S + 3_600).then_some("that it holds only on some days"),
-                Topic::Time { .. }
-                    if self.until.is_none() && column.may_be_the_end && cell.contains(':') =>
-                {
+                Topic::Time { .. } if self.until.is_none() && column.may_be_the_end && cell.contains(':') => {
                     // Beside dates with no time of day, it is rather the start.
                     let has_a_time = self.from.is_some_and(|at| !Times::is_midnight(&record[at]));
                     let is_another_end = has_a_time && times.peek(cell).is_some_and(|at| from < at && at != until);

@@ -147,7 +147,8 @@ impl Evaluator {
     pub fn command(&mut self, output: usize, kind: &OutputKind) -> Command {
         self.run_steps(self.is_stale.len());
         let cell = self.circuit.setpoints[output];
-        let latched = kind.failsafe().filter(|_| self.cells[cell as usize].marked).and_then(|it| self.latched(cell, it));
+        let latched =
+            kind.failsafe().filter(|_| self.cells[cell as usize].marked).and_then(|it| self.latched(cell, it));
         latched.map_or_else(|| command(kind, &self.cells[cell as usize]), Command::Set)
     }
 

@@ -67,7 +67,11 @@ impl<'a> Query<'a> {
     /// Adds the heads of the bindings that do not fault, and read no marked row. `bare` is the same rule in the skeleton.
     pub fn derive_unmarked(&self, bare: &Query) -> String {
         let unmarked = list(self.rule.reads().map(|atom| format!("NOT {}", bare.exists("marks", atom))), " AND ");
-        format!("{} SELECT c0, c1 FROM ({}) WHERE holds AND c1 IS NOT NULL", self.insert("latched"), self.bindings(&unmarked))
+        format!(
+            "{} SELECT c0, c1 FROM ({}) WHERE holds AND c1 IS NOT NULL",
+            self.insert("latched"),
+            self.bindings(&unmarked)
+        )
     }
 
     /// Marks the heads of the bindings that fault, and of the groups whose total does.

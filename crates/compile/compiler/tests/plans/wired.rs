@@ -237,7 +237,8 @@ impl Passes<'_> {
             // A gateway takes no latch's value from an answer that has not been to the root.
             let (setpoints, cells) = (Vec::from_iter(setpoints), evaluator.cells());
             let is_marked = part.circuit.setpoints.iter().map(|&cell| cells[cell as usize].marked);
-            let unlatched = |((output, command), is_marked)| (output, if is_marked { Command::Failsafe } else { command });
+            let unlatched =
+                |((output, command), is_marked)| (output, if is_marked { Command::Failsafe } else { command });
             self.round.cut_off_setpoints.extend(setpoints.into_iter().zip(is_marked).map(unlatched));
             self.round.cut_off_inputs.extend(part.inputs.iter().cloned());
         } else {

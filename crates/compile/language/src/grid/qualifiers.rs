@@ -159,7 +159,8 @@ pub fn is_a_label(column: &str, program: &Program) -> bool {
     let tables = program.relations.iter().filter(|it| it.kind == Kind::Table);
     let mut names = tables.flat_map(|it| it.columns.iter().map(|column| &column.name).chain([&it.name]));
     let words = words(column.split(['(', '[']).next().unwrap_or_default());
-    names.any(|name| are_alike(name, column)) || words.last().is_some_and(|it| LABELS.split(' ').any(|label| label == it))
+    names.any(|name| are_alike(name, column))
+        || words.last().is_some_and(|it| LABELS.split(' ').any(|label| label == it))
 }
 
 /// In lower case. `EventStatus`, `event_status` and `Event Status` all have two.
@@ -217,15 +218,26 @@ impl Sheet {
 
 impl Grid {
     /// Refuses each column of a file to put that is not read, unless all its cells are understood or the saved fact has it too.
-    pub(super) fn refuse_unknown_columns(&self, program: &Program, fact: &Relation, file: &Sheet, errors: &mut Diagnostics) {
-        let is_saved = |name: &str| self.sheets.get(&fact.name).is_some_and(|it| it.header().any(|own| are_alike(own, name)));
+    pub(super) fn refuse_unknown_columns(
+        &self,
+        program: &Program,
+        fact: &Relation,
+        file: &Sheet,
+        errors: &mut Diagnostics,
+    ) {
+        let is_saved =
+            |name: &str| self.sheets.get(&fact.name).is_some_and(|it| it.header().any(|own| are_alike(own, name)));
         let is_read = |name: &str| fact.columns.iter().any(|column| are_alike(&column.name, name));
-        for (column, name) in file.header().enumerate().filter(|(_, it)| !is_read(it) && !is_saved(it) && !is_a_remark(it)) {
+        for (column, name) in
+            file.header().enumerate().filter(|(_, it)| !is_read(it) && !is_saved(it) && !is_a_remark(it))
+        {
             let (qualifier, is_a_label) = (Qualifier::named(name), is_a_label(name, program));
             let is_understood = |cell: &str| cell.is_empty() || qualifier.map_or(is_a_label, |it| it.understands(cell));
             if let Some(row) = (0..file.row_count()).find(|&row| !is_understood(file.cell(row, column).trim())) {
                 let title = format!("the column `{name}` is not read, and may change what this row means");
-                errors.add(|| Diagnostic::error(title).at(file.source(), file.cell_span(row, column), "").help(IF_A_REMARK));
+                errors.add(|| {
+                    Diagnostic::error(title).at(file.source(), file.cell_span(row, column), "").help(IF_A_REMARK)
+                });
             }
         }
     }

@@ -113,8 +113,7 @@ impl Outputs {
     fn rests_on_replaced_rows(&self, port: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
         let replaced = self.saves.rows_missed_by(offer.grant.revision, offer.grant.oldest)?;
         let wait = Wait { needs_readings_after: Some(replaced), ..Wait::because(Reason::LacksRows) };
-        (port.would_be_raised_by(offer, now) || port.would_have_a_looser_value(&offer.command, now))
-            .then_some(wait)
+        (port.would_be_raised_by(offer, now) || port.would_have_a_looser_value(&offer.command, now)).then_some(wait)
     }
 
     /// Such an answer could lack the states that came with the device, or have older readings than another gateway's last write.

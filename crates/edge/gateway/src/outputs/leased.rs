@@ -81,7 +81,8 @@ impl Port {
         }
         if last.is_unnumbered() {
             if matches!(self.right, Right::Failsafe | Right::Write) {
-                let (revision, declared) = self.kept_failsafe.or(newest).unwrap_or((last.revision, self.declared_failsafe()));
+                let (revision, declared) =
+                    self.kept_failsafe.or(newest).unwrap_or((last.revision, self.declared_failsafe()));
                 self.fail_safe_unnumbered(revision, declared, out);
             }
             return;
@@ -166,12 +167,14 @@ impl Port {
         }
         self.claim_the_failsafe(revision, declared, out.now, out);
         sent::overwrite(&self.device, &self.name, out);
-        let write = self.writer.unnumbered(revision, failsafe, out);
+        // One that it keeps may be an old disk's, and the device may have had later revisions than that.
+        let newest = self.kept_failsafe.and(self.newest_plan());
+        let write = self.writer.unnumbered(newest.unwrap_or(revision), failsafe, out);
         let may_raise = out.permit_number.is_some() || *self.name != *LIMIT;
         // A settled value may be beyond what a schedule or a state now allows.
         let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
         let action = match write.clone() {
-            write if !is_narrowed => Action::EndLease { write, may_raise },
+            write if !is_narrowed || newest.is_some() => Action::EndLease { write, may_raise },
             write if !may_raise => Action::WriteUnlessHigher(write),
             write => Action::Write(write),
         };
