@@ -216,6 +216,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [Where the time goes](where-the-time-goes.md) | A record |
+| [Overload still outlasts its cause](overload.md) | A record |
 | [What the fixes since a79917ef cost](what-the-fixes-since-a79917ef-cost.md) | A record |
 | [The baseline of the third round](baseline-of-the-third-round.md) | A record |
 | [The keepers' baseline](baseline-of-the-keepers.md) | A record |

@@ -1,3 +1,76 @@
 # Where the time goes
 
-**The question for a machine of its own.** With 1,000 controllers on 32 cores, what do the start, a deploy and a reaction wait for? And with two or three times Lakeshore's inverters, what is it that collapses?
+**The question.** With 1,000 controllers on 32 cores, what do the start, a deploy and a reaction wait for? And with twice Lakeshore's inverters, what is it that collapses?
+
+**The method.** `benches/time-spent` plays one scenario on real processes, and reads the kernel's accounts of every process twice a second. Each figure is **one run** on a borrowed virtual machine with 32 AMD EPYC cores, which ran nothing else.
+It has 1,000 controller processes, 38,000 inverters, and about 10,000 gateways inside the plant's processes. A phase ends for an inverter when it has its setpoint.
+
+## At fa3d1e57
+
+    benches/time-spent BINARY field-faults --seed 16101
+    benches/time-spent BINARY calm --deploy 5 --seed 16102 --no-traces
+    benches/time-spent BINARY field --inverters 76000 --seconds 10 --seed 16103 --no-traces
+
+| | a reaction, in `field-faults` | the start of that run | a deploy to a calm grid | the start with 76,000 inverters |
+| --- | --- | --- | --- | --- |
+| **the limit** | 40 to 60 ms | about 1.7 s | about 0.9 s | about 2.5 s |
+| saved | | 5.8 s | 0.7 s | 6.9 s |
+| half | 51 ms | 8.0 s | 2.4 s | 16.5 s |
+| 90% | 54 ms | 9.1 s | 3.3 s | 23.3 s |
+| 99% | 60 ms; 65 if a host had failed | | | |
+| **the last** | 134 ms, of 1,885 | 11.2 s | 3.7 s | 32.5 s |
+| the long tail | 80 ms | 2.1 s | 0.4 s | 9.2 s |
+| *until the 90%, cores:* | *(the whole run)* | | | *(the first 20 s)* |
+| boards computing | 5.5 | 8.2 | 5.2 | 9.4 |
+| gateways and physics computing | 8.8 | 9.8 | 9.4 | 12.9 |
+| sending and waking: the kernel, and the relay | 5.7 | 6.2 | 5.5 | 6.3 |
+| idle with a disk pending | 0.0 | 0.0 | 0.7 | 0.0 |
+| idle | 13.1 | 6.3 | 9.3 | 1.9 |
+| *a board's control thread:* running | 0.8% | 1.2% | 0.7% | 1.3% |
+| waiting for a core | 0.8% | 12% | 5.4% | 21% |
+| waiting for a packet or a timer | 98% | 87% | 94% | 77% |
+| datagrams a second | 143,000 | 170,000 | 166,000 | 278,000 |
+| fail-safe, inverter-seconds | 0.5 | | 0 | 157,462 |
+| the plant's lag at p99 | 5 ms | | 86 ms: **void** | 347 ms: **void**, and promise 1 broke for 9 |
+
+The cores do not add up to exactly 32, since the kernel counts them by sampling, and the sampler itself takes about half of one. A keeper's compiler is counted only when it exits, so the table has none of its time.
+
+**How the limits were counted.** They are arithmetic, and not runs.
+
+- A reaction is two hops of 20 to 30 ms.
+- A deploy is the 0.7 s in which it is compiled and saved, five hops to the gateway and back to it, and two signatures to check at each gateway, which is 0.04 s of the machine.
+- A start is that, and four handshakes for each gateway. At 0.6 ms of curve arithmetic each, 40,000 take 0.8 s of the machine.
+
+**Why the last were last.**
+
+- *A reaction* is at the limit up to p99. It waits for links, and nothing else. The 134 ms is as long as a lost packet and its repeat, but that episode was not traced.
+- *A deploy* waits for others. [The areas begin in turn](areas-begin-in-turn.md), over 2 s, and the last 1% of inverters were on three hosts. Turns are needed because a deploy triples the traffic: 65,000 datagrams a second become 201,000.
+- *A start* is busy. The machine had 0 or 1 cores idle in its first and fourth two seconds, and the keepers' election and compile shared those. The last 1% were on 20 hosts, led by two with over 50 inverters each. A feeder waits for its slowest gateway.
+- *With 76,000* the machine was full from second 8 to second 34. Datagrams rose to 445,000 a second while leases lapsed.
+
+## What that says to do
+
+1. **Leave the reaction alone.**
+2. **Change how a deploy is coordinated.** It is four times its limit, and most of that is waiting for a turn.
+3. **Give gateways less to do.** They and the physics take 6.2 cores when calm, against 3.8 for the boards. That is 620 µs a second for each gateway. No function has over 4% of it.
+   The dearest are those that every turn runs, whatever woke it: `Hosts::advance` and `Gateway::advance` at 4% each, allocation at 3%, and the two summaries of each sample, `Recent` and `InputTally`, at 5% together.
+   Ten thousand gateways' memory cannot stay in a cache, so a turn probably costs what it touches. That is inferred, since the machine has no counters.
+4. **[End the collapse](overload.md).**
+
+**A wrong guess:** that huge pages for the boards would help, as they did the simulator. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` a calm grid's boards took 3.5 cores against 3.8, in one run of each. That is within chance.
+
+## On six cores
+
+With 300 controllers, seed 16104 and 24 s, both runs are void. `stops` had 101,434 inverter-seconds of fail-safe, and its deploy took 22 s. `changing-day` had 25,675. Boards waited for a core 30% of the time, and the cores stayed full for 20 s after the changes had ended.
+
+## An earlier comparison
+
+1dd232bf and f1081a54 took turns on `field-faults`, with 300 controllers and seed 15437. Eight of sixteen runs, marked *, were void for the plant's lag, so time and CPU were not resolved.
+
+| | 1dd232bf | f1081a54 |
+| --- | --- | --- |
+| healthy p99, ms | 82, 79, 92* | 67, 117*, 110* |
+| p99 of those hit by a failure | 107, 88, 111* | 86, 107*, 139* |
+| fail-safe, inverter-seconds | none | 0, 0*, 1.5* |
+
+Bytes were unchanged, and memory rose by 1 or 2%. All five deploys were void. One on f1081a54 broke `in_force` 7 times, with 2,044 inverter-seconds of fail-safe, while the plant lagged by 290 ms. Its record was not kept.
