@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use poletop_plan::{Assignment, Input, Revision, Timing};
+use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
-use poletop_protocol::{LogicalClock, Reading};
+use poletop_protocol::order::LogicalClock;
 
 use crate::Instant;
 use crate::kept_rows::Rows;

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use poletop_protocol::past::{Past, Since};
-use poletop_protocol::{Frame, Instant, Stamps, Stir, Strays, Trace};
+use poletop_protocol::{Frame, Instant, Stir, Strays, Trace};
 use smallvec::{SmallVec, smallvec};
 
-use crate::routes::digest_of;
 use crate::{Computation, Node, Received, View};
 
 #[derive(Clone)]
@@ -51,15 +50,10 @@ impl Computation {
         let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(rules.depth) + 1], None, true, now);
         self.up.premature.follow_places((|it| &it.premature, own), rules, |_| view, None);
         self.up.strays.follow_places((|it| &it.strays.places, Vec::new()), rules, |_| view, None);
-        // A gateway's choice is one frame of its readings, and none of those is older than in the one before.
-        let (id, digest, (route, passed)) = match &view.frames[..] {
-            [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, None, (0, Vec::new())),
-            frames => {
-                let (id, frames) = (node.next_number(), Vec::from_iter(frames.iter().map(Option::as_ref)));
-                let digest = digest_of(&frames, rules.below.iter().map(|below| below.kind));
-                let twins = self.courses.iter().filter(|(_, it)| !it.is_an_answer);
-                (id, digest, self.up.routes.extend((id, digest), &frames, twins, self.rules.timing.lease(), node))
-            }
+        // A gateway's choice is one frame of its readings.
+        let (id, made) = match &view.frames[..] {
+            [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, readings.frame.made),
+            _ => (node.next_number(), None),
         };
         let cells = || sent.iter().map(|field| field.cell);
         let past = self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default();
@@ -75,10 +69,8 @@ impl Computation {
             held_ms: Frame::held(view.oldest - view.measured()),
             news: view.news,
             moves: view.moves,
-            route,
-            digest,
-            made: Stamps::of(view.frames.iter().flatten().map(|it| it.frame.made)),
-            passed,
+            made,
+            proofs: view.proof.iter().cloned().collect(),
             descent_ms: Frame::timing(view.depth),
             stirs,
             rows: self.circuit.evaluator.rows_up(),

@@ -23,7 +23,6 @@ mod coverage;
 mod devices;
 mod partial;
 mod replay;
-mod routes;
 mod view;
 
 use std::collections::VecDeque;
@@ -40,8 +39,7 @@ pub use devices::{Commands, Order};
 use partial::Partial;
 use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part, Timing};
 use poletop_protocol::past::MOST_MOMENTS;
-use poletop_protocol::{Course, Frame, Instant, Remote, Trace, Waypoint};
-use routes::Routes;
+use poletop_protocol::{Frame, Instant, Remote, Trace};
 pub use view::{Sight, View};
 
 /// What a computation needs of the controller or gateway that runs it.
@@ -74,10 +72,6 @@ impl Received {
         Remote { controller: self.sender, boot: self.boot, number: self.frame.id }
     }
 
-    pub fn waypoint(&self) -> Waypoint {
-        Waypoint::of(self.remote(), &self.frame)
-    }
-
     pub fn is_from_same_start(&self, other: &Received) -> bool {
         (self.sender, self.boot) == (other.sender, other.boot)
     }
@@ -97,8 +91,6 @@ pub struct Computation {
     offered: Option<Choice>,
     /// How often a child's frame has come from another sender than in the choice before. It wraps.
     sender_changes: u8,
-    /// See [`Computation::see_courses`].
-    courses: Vec<(Instant, Arc<Course>)>,
     up: Direction,
     down: Direction,
 }
@@ -109,7 +101,6 @@ struct Direction {
     partial: Partial,
     premature: Partial,
     strays: Partial,
-    routes: Routes,
 }
 
 /// A controller's part or a gateway's duty, as far as computing it goes.
@@ -191,23 +182,9 @@ impl Computation {
             choices: VecDeque::new(),
             offered: None,
             sender_changes: 0,
-            courses: Vec::new(),
             up: Direction::default(),
             down: Direction::default(),
         }
-    }
-
-    /// Those of the twins' recent frames, newest first. Its own will say which of them they have passed.
-    pub fn see_courses(&mut self, courses: Vec<(Instant, Arc<Course>)>) {
-        self.courses = courses;
-    }
-
-    pub fn course_up(&self) -> Option<Course> {
-        self.up.routes.course(false, self.rules.timing.lease())
-    }
-
-    pub fn course_down(&self, last: &Basis) -> Option<Course> {
-        self.down.routes.course(true, self.rules.timing.lease()).filter(|_| last.stands_for.is_none())
     }
 
     /// For each input of its duty.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_engine::is_credible;
 use poletop_plan::{Lane, Revision, Rows};
 use poletop_protocol::host::Lineup;
+use poletop_protocol::order::Proof;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
 use poletop_protocol::timing::REMEMBERED;
 use poletop_protocol::{Frame, Instant, Remote};
@@ -24,6 +25,8 @@ pub struct Sight {
     pub coverage: Coverage,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
+    /// A gateway needs none.
+    pub proof: Option<Proof>,
 }
 
 pub struct View {
@@ -39,6 +42,7 @@ pub struct View {
     pub moves: u16,
     /// As [`Sight::depth`].
     pub depth: Duration,
+    pub(crate) proof: Option<Proof>,
     /// For each of them that was given up, or restarted, within the time that pasts cover. It is empty if no timer depends on them.
     departed: Vec<Option<Departed>>,
     /// By lane, the moments of their pasts, lined up.
@@ -64,8 +68,9 @@ impl View {
     /// The frames of the `last` view need not be checked again.
     pub(crate) fn new(sight: Sight, last: Option<&View>, rules: &Rules, now: Instant) -> View {
         let below = &rules.below;
-        let Sight { mut frames, departures, mut coverage, depth } = sight;
+        let Sight { mut frames, departures, mut coverage, depth, proof } = sight;
         let has_refused = refuse_the_incredible(&mut frames, last, rules) > 0;
+        let proof = proof.map(|proof| Proof { digest: proof.digest.filter(|_| !has_refused), ..proof });
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
         if below.iter().any(Below::is_timed) {
             let departure = |place: usize| {
@@ -99,7 +104,7 @@ impl View {
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
         let moves = frames.iter().flatten().map(|heard| heard.frame.moves).fold(0, u16::wrapping_add);
-        View { frames, oldest, coverage, has_refused, news, moves, depth, departed, cuts }
+        View { frames, oldest, coverage, has_refused, news, moves, depth, proof, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its

@@ -3,12 +3,13 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use poletop_plan::{Revision, Rows};
+use poletop_plan::{Lane, Revision, Rows};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::order::{Proof, Stamps};
 use crate::past::{Past, Since};
-use crate::{Digest, Instant, Places, Stamps, Waypoint};
+use crate::{Instant, Places};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,16 +52,10 @@ pub struct Frame {
     pub news: u32,
     /// The same for moves. It wraps. In a calm scope a move changes no date, so nothing else tells which frame has it.
     pub moves: u16,
-    /// Of two frames from one start of one sender that have the same route, the later has no older reading.
-    pub route: u64,
-    /// A gateway's own has none, since its id says as much.
-    pub digest: Option<Digest>,
-    /// It has no older reading than these frames of other routes either. Most are its sender's twins'.
-    pub passed: Vec<Waypoint>,
-    /// An answer that adds no readings to the parent's takes that one's place on its route, whichever twin makes it.
-    pub stands_for: Option<Waypoint>,
-    /// When its gateways made their frames. `None` if any has only just started.
+    /// When a gateway made it. `None` if that has only just started, and in a host's.
     pub made: Option<Stamps>,
+    /// Going up from a host, that of its table. Going down, one for each lane that has readings.
+    pub proofs: SmallVec<[Proof; 1]>,
     /// Going up, the sum of the hops from the sender to its farthest gateway.
     pub descent_ms: u16,
     /// Going up, by lane: what has happened to the readings that the receiver needs. Going down, the same counts as
@@ -112,11 +107,8 @@ impl Frame {
             restarted: None,
             news: 0,
             moves: 0,
-            route: 0,
-            digest: None,
-            passed: Vec::new(),
-            stands_for: None,
             made: None,
+            proofs: SmallVec::new(),
             descent_ms: 0,
             stirs: SmallVec::new(),
             answers: SmallVec::new(),
@@ -156,8 +148,12 @@ impl Frame {
             + self.strays.places.bytes()
             + self.stirs.len()
             + self.answers.len()
-            + self.passed.len()
+            + self.proofs.iter().map(|proof| 1 + proof.passed.len()).sum::<usize>()
             + self.past.size()
+    }
+
+    pub fn proof_of(&self, lane: Lane) -> Option<&Proof> {
+        self.proofs.iter().find(|proof| proof.lane == lane)
     }
 
     pub fn descent(&self) -> Duration {

@@ -30,7 +30,7 @@ impl Running {
         let Some(mut computation) = self.take_computation(out) else { return };
         self.adopt_choices(&answer.frame, &mut computation, out.now);
         match &mut self.parent {
-            Some(parent) if computation.can_join(&answer.frame) => parent.take(answer),
+            Some(parent) if computation.can_join(&answer.frame) => parent.take_if_in_order(answer, &out.links),
             Some(parent) => parent.refuse(&answer),
             None => {}
         }
@@ -60,8 +60,8 @@ impl Running {
         let coverage = Coverage { lacks_the_living: self.host.lacks_the_living(out.now), ..Coverage::default() };
         let depth = self.host.ways().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
         let departures = self.host.departures().map(|it| it.map(|(last, at)| (received(last), *at))).collect();
-        computation.see(Sight { frames, departures, coverage, depth }, out.now);
-        computation.see_courses(self.host.twins_courses(out.now));
+        let proof = Some(self.host.proof(out.now));
+        computation.see(Sight { frames, departures, coverage, depth, proof }, out.now);
         if self.is_in_use(out.now) {
             let rhythm = match &self.parent {
                 Some(parent) => parent.rhythm_below(&out.links),
@@ -92,9 +92,7 @@ impl Running {
             return;
         };
         out.capture.note(out.now, &self.part, id, &view.frames, None);
-        if let Some(course) = self.computation.as_ref().and_then(|computation| computation.course_up()) {
-            self.host.share_course(course, &out.links);
-        }
+        self.host.owe_a_mark(&out.links);
         if let Some(lineup) = view.lineup(self.part.depth) {
             let frames = view.frames.iter().map(|frame| frame.as_ref().map(Received::remote));
             self.host.share(Choice::new(id, frames, lineup), out.now);
@@ -116,7 +114,7 @@ impl Running {
                 let lacks_plan = is_alone && self.parent.as_ref().is_some_and(|parent| parent.lacks_plan(out.now));
                 let marked = |it: Frame| Arc::new(Frame { lacks_the_living: it.lacks_the_living || lacks_plan, ..it });
                 self.host.offer((0..).map(|place| computation.answer_to(place, &basis).map(marked)), has_news, out.now);
-                self.host.offer_course(computation.course_down(&basis));
+                self.host.note_that_answers_prove_its_table(is_alone || computation.has_own_lane());
                 self.untraced = Some(Box::new(basis));
             }
             Err(Unusable::Late) => out.counters.late_answers += u64::from(is_new),

@@ -48,8 +48,8 @@ pub struct Leaf {
     edge: Child,
     /// The answers that have come since it was last served, in order.
     arrived: Vec<Heard>,
-    /// If the last answer was refused: when to ask for younger readings, and how young. The next may be taken without.
-    refused: Option<(Instant, Instant)>,
+    /// If the last answer was refused. The next may be taken with no asking.
+    doubt: Option<Doubt>,
     /// When it or any host last had a use for it.
     used: Instant,
     /// When an assignment came that does not have it.
@@ -59,6 +59,15 @@ pub struct Leaf {
     /// `None` if the duty has no rules that can be run.
     running: Option<Running>,
     fallback: Option<Box<Fallback>>,
+}
+
+/// What is done about answers that may have an older reading. Where the scope is more than its site, its hosts are asked first.
+#[derive(Clone, Copy)]
+struct Doubt {
+    hosts_from: Instant,
+    /// When to ask for readings that are all from `after` the last write.
+    readings_from: Instant,
+    after: Instant,
 }
 
 /// A duty, as it was taken up.
@@ -115,7 +124,7 @@ impl Leaf {
             hosts: assignment.hosts.clone(),
             edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway, timing),
             arrived: Vec::new(),
-            refused: None,
+            doubt: None,
             used: out.now,
             superseded: None,
             doubted: None,
@@ -255,9 +264,9 @@ impl Leaf {
             match self.obey(&answer, devices, out) {
                 Served::Taken => {
                     self.edge.take(answer);
-                    self.refused = None;
+                    self.doubt = None;
                 }
-                Served::Refused => self.note_refusal(&answer),
+                Served::Refused => self.note_refusal(&answer, &out.links),
             }
         }
         if let Some(answer) = self.edge.answer().cloned() {
@@ -269,7 +278,7 @@ impl Leaf {
         }
     }
 
-    fn note_refusal(&mut self, Heard { frame, came, .. }: &Heard) {
+    fn note_refusal(&mut self, Heard { frame, came, .. }: &Heard, post: &impl Post) {
         let patience = match self.edge.answer().map(|held| &held.frame).filter(|held| held.news == frame.news) {
             None => TICK / 2,
             Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,
@@ -277,7 +286,14 @@ impl Leaf {
             Some(_) => PATIENCE,
         };
         let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + self.charge.lease() / 2);
-        self.refused = self.refused.or(self.awaits().map(|after| (latest.min(*came + patience), after)));
+        let (from, rhythm) = (latest.min(*came + patience), self.edge.rhythm(post));
+        let (hosts_from, readings_from) = match self.charge.duty.depth {
+            ..=1 => (Instant::NEVER, from),
+            // The next beat would bring them no later.
+            _ if rhythm.beat <= rhythm.depth => (from, Instant::NEVER),
+            _ => (from, from + self.edge.schedule(post).trip),
+        };
+        self.doubt = self.doubt.or(self.awaits().map(|after| Doubt { hosts_from, readings_from, after }));
     }
 
     /// As of the last answer that the outputs were shown.
@@ -289,7 +305,12 @@ impl Leaf {
         if let Some(after) = outputs.rows_awaited().filter(|_| self.charge.has_rare_answers()) {
             self.edge.await_readings(after, &out.links);
         }
-        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.refused) {
+        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| out.has_come(doubt.hosts_from)) {
+            doubt.hosts_from = Instant::NEVER;
+            self.edge.ask_again();
+        }
+        let for_a_doubt = self.doubt.map(|doubt| (doubt.readings_from, doubt.after));
+        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(for_a_doubt) {
             if out.has_come(from) {
                 self.edge.await_readings(after, &out.links);
             }

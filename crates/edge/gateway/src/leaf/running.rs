@@ -221,7 +221,7 @@ impl Running {
             cut,
             route: Route {
                 plan: charge.duty.revision,
-                at: parent.map(|_| answer.received.waypoint()),
+                proofs: if parent.is_some() { &frame.proofs } else { &[] },
                 answer: frame,
                 came: answer.came,
                 lease: charge.lease(),

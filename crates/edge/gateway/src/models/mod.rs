@@ -84,7 +84,7 @@ fn offer(
             answer: &answer,
             came,
             lease: poletop_plan::Timing::USUAL.lease(),
-            at: None,
+            proofs: &[],
             earliest_own: 0,
             added: None,
             oldest,

@@ -1,15 +1,16 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
-use poletop_plan::{Command, Revision, Timing, TreeName};
+use poletop_plan::{Command, NodeId, Revision, Timing, TreeName};
+use poletop_protocol::Remote;
 use poletop_protocol::edge::{Down, Header, Post};
 use poletop_protocol::message::{Channel, Message, Note};
+use poletop_protocol::order::{LogicalClock, Waypoint};
 use poletop_protocol::timing::TICK;
-use poletop_protocol::{LogicalClock, Remote, Waypoint};
 
 use crate::assignments::after_revoking;
 use crate::dropped::dropping;
-use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output};
+use crate::host::{GATEWAY, Plan, SURE, leased, output};
 use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 pub fn limited() -> Rig {
@@ -316,8 +317,8 @@ fn another_host_changes_a_value_at_once_if_it_has_passed_the_answer_of_the_last_
     for (behind, is_taken) in [(0, true), (1_000, false)] {
         let mut rig = changed_by_the_second_host(set(2.9), set(2.91));
         let links = &mut rig.hosts[1].links;
-        let route = Remote { controller: id(HOSTS[1]), boot: links.boot(), number: 0 }.name();
-        let passed = vec![Waypoint::new(route, links.next_number().saturating_sub(behind), None)];
+        let route = Remote { controller: NodeId(1), boot: links.boot(), number: 1 << 8 }.name() as u32;
+        let passed = vec![Waypoint { route, id: links.next_number().saturating_sub(behind) }];
         rig.answer(0, Answer { news: Some(52), age: ms(900), passed, ..[set(1.0)].into() });
         assert_eq!(rig.written().len(), usize::from(is_taken));
     }

@@ -9,13 +9,14 @@ use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{Command, Contact, Timing, TreeName};
+use poletop_plan::{Command, Contact, NodeId, Timing, TreeName};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
+use poletop_protocol::order::{Digest, Proof, Stamps, Waypoint};
 use poletop_protocol::past::Since;
 use poletop_protocol::timing::{REMEMBERED, TICK};
-use poletop_protocol::{Frame, Stamps, Waypoint};
+use poletop_protocol::{Frame, Remote};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id, seal_of};
 use crate::relay;
@@ -356,6 +357,12 @@ impl Rig {
         let partial = commands.iter().map(|_| is_partial).collect();
         let premature = commands.iter().map(|_| is_premature).collect();
         let since = Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age);
+        // A host's table is for one plan.
+        let plan = revision.unwrap_or(stub.plan.revision);
+        let route =
+            Remote { controller: NodeId(host as u64), boot: stub.links.boot(), number: plan << 8 | route }.name();
+        let at = Waypoint { route: route as u32, id: number };
+        let digest = (missing == 0).then(|| Digest::of_a_place(at));
         let frame = Frame {
             id: number,
             oldest: self.now,
@@ -369,11 +376,8 @@ impl Rig {
             restarted: None,
             news,
             moves: 0,
-            route,
-            digest: None,
-            passed,
-            stands_for: None,
-            made,
+            made: None,
+            proofs: [Proof { lane: 0, at, passed: passed.into(), is_behind: false, digest, made }].into(),
             lacks_the_living,
             left_for: Default::default(),
             rewired_after: Default::default(),
@@ -385,7 +389,7 @@ impl Rig {
             rows: relay::rows(&commands),
             past: relay::past(&commands, since, held.is_some_and(|held| held < REMEMBERED)),
         };
-        let channel = Channel { tree: TreeName(revision.unwrap_or(stub.plan.revision)), child: 1 };
+        let channel = Channel { tree: TreeName(plan), child: 1 };
         // The tree is flat, and its farthest gateway has a standard link.
         let terms = Some(
             Rhythm::at_root(stub.plan.timing, [(ms(50), Duration::ZERO)].into_iter(), None, self.now).terms(self.now),

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use poletop_plan::NodeId;
 
+use crate::order::{Floor, Proof};
 use crate::timing::{PATIENCE, SOONEST, TICK};
-use crate::{Frame, Instant, Remote, Waypoint};
+use crate::{Frame, Instant, Remote};
 
 /// A frame, and the start of the host that made it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +36,12 @@ pub enum Favour {
     FirstHand,
 }
 
+impl AsRef<Heard> for Heard {
+    fn as_ref(&self) -> &Heard {
+        self
+    }
+}
+
 impl Heard {
     /// Whether `new` should be held in its place. A frame is *late* if it has a reading from before `late`.
     pub fn yields_to(&self, new: &Heard, favour: Favour, late: Instant) -> bool {
@@ -45,8 +52,8 @@ impl Heard {
             let is_no_older = frame.oldest + dating_error >= held.oldest;
             return if new.is_from_same_start(self) { frame.id > held.id } else { is_no_older };
         }
-        if new.host != self.host && favour != Favour::Unserved && self.is_slow_to_prove() {
-            if new.rank < self.rank && new.has_reached(self) && frame.fullness_beside(held).is_ge() {
+        if new.host != self.host && favour != Favour::Unserved {
+            if new.rank < self.rank && new.follows(self) && frame.fullness_beside(held).is_ge() {
                 return true;
             }
             if held.oldest >= late && self.is_worth_keeping_to(new) {
@@ -83,14 +90,9 @@ impl Heard {
             Ordering::Less if frame.oldest > self.came => Ordering::Equal,
             changes => changes,
         };
-        // Each change of host is a new route, so the best is favoured.
+        // Each change of host needs a proof, so the best is favoured.
         let date = |it: &Heard| it.frame.oldest - TICK / 4 * it.rank as u32;
         frame.fullness_beside(held).then(changes).then(date(new).cmp(&date(self))).is_gt()
-    }
-
-    /// Whether it covers a weak gateway, or lacks several. Its dates then take a second to prove that another frame has no older reading.
-    fn is_slow_to_prove(&self) -> bool {
-        self.frame.descent() > TICK || self.frame.missing.saturating_sub(self.frame.unreached) > 1
     }
 
     /// Whether its host is still sending, and another's `new` frame has nothing that cannot wait for that.
@@ -99,13 +101,26 @@ impl Heard {
     fn is_worth_keeping_to(&self, new: &Heard) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
         let is_much_younger = frame.oldest - held.oldest >= TICK * 3 / 2;
-        let has_more = frame.news > held.news || frame.fullness_beside(held).is_gt();
-        new.came - self.came < SOONEST && !is_much_younger && !has_more
+        new.came - self.came < SOONEST && !is_much_younger && !new.has_more_than(self)
     }
 
-    fn has_reached(&self, earlier: &Heard) -> bool {
-        let [earlier, own] = [earlier, self].map(|it| Waypoint::of(it.remote(), &it.frame));
-        earlier.is_reached_by(own, &self.frame.passed)
+    /// Whether it has more news, or more gateways.
+    pub(super) fn has_more_than(&self, held: &Heard) -> bool {
+        self.frame.news > held.frame.news || self.frame.fullness_beside(&held.frame).is_gt()
+    }
+
+    /// Whether it is known to have no older reading, in any lane.
+    pub fn follows(&self, earlier: &Heard) -> bool {
+        let meets = |old: &Proof| {
+            let new = self.frame.proof_of(old.lane);
+            new.is_some_and(|new| Floor::of(old, earlier.came).doubts(new, self.frame.oldest).is_none())
+        };
+        !earlier.frame.proofs.is_empty() && earlier.frame.proofs.iter().all(meets)
+    }
+
+    /// Of a frame on its way up.
+    pub fn proof(&self) -> Proof {
+        self.frame.proofs.first().cloned().unwrap_or_else(|| Proof::of_a_gateway(self.remote(), self.frame.made))
     }
 
     pub fn remote(&self) -> Remote {
@@ -126,6 +141,8 @@ mod tests {
     fn heard(rank: usize, oldest_ms: u64, came_ms: u64, change: impl FnOnce(&mut Frame)) -> Heard {
         let [oldest, came] = [oldest_ms, came_ms].map(|millis| Instant(0) + Duration::from_millis(millis));
         let mut frame = Frame { missing: 2, lacks: 1, ..Frame::empty(1, oldest) };
+        let remote = Remote { controller: NodeId(rank as u64), boot: 1, number: 1 };
+        frame.proofs.push(Proof { digest: None, ..Proof::of_a_gateway(remote, None) });
         change(&mut frame);
         Heard { host: NodeId(rank as u64), rank, boot: 1, frame: Arc::new(frame), came }
     }
@@ -148,6 +165,6 @@ mod tests {
         let held = heard(1, 0, 700, |_| {});
         let yields = |new| held.yields_to(&new, Favour::None, Instant::LONG_AGO);
         assert!(!yields(heard(0, 100, 900, |_| {})));
-        assert!(yields(heard(0, 100, 900, |it| it.passed.push(Waypoint::of(held.remote(), &held.frame)))));
+        assert!(yields(heard(0, 100, 900, |it| it.proofs[0].passed.push(held.proof().at))));
     }
 }

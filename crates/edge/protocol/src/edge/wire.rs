@@ -12,6 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
 use super::{Channel, Dated, Down, Header, Note, Up};
+use crate::order::Proof;
 use crate::{Frame, Instant};
 
 type Bytes = SmallVec<[u8; 96]>;
@@ -111,6 +112,38 @@ impl Reader<'_> {
     }
 }
 
+fn write_proofs(proofs: &[Proof]) -> Bytes {
+    let mut bytes = Bytes::new();
+    for proof in proofs {
+        let mut writer = Writer::default();
+        writer.always(&proof.at);
+        writer.field(&proof.lane);
+        writer.option(proof.made.as_ref());
+        writer.option(proof.digest.as_ref());
+        writer.list(&proof.passed);
+        writer.flag(proof.is_behind);
+        writer.finish(&mut bytes);
+    }
+    bytes
+}
+
+fn read_proofs(mut bytes: &[u8]) -> Option<SmallVec<[Proof; 1]>> {
+    let mut proofs = SmallVec::new();
+    while !bytes.is_empty() {
+        let mut reader = Reader::new(bytes)?;
+        proofs.push(Proof {
+            at: reader.always()?,
+            lane: reader.field()?,
+            made: reader.option()?,
+            digest: reader.option()?,
+            passed: reader.list()?,
+            is_behind: reader.flag(),
+        });
+        bytes = reader.bytes;
+    }
+    Some(proofs)
+}
+
 fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mut Bytes) {
     let mut writer = Writer::default();
     writer.always(&(age_ms, frame.id));
@@ -119,10 +152,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.option(frame.made.as_ref());
     writer.list(&frame.stirs);
     writer.list(&frame.answers);
-    writer.field(&frame.route);
-    writer.option(frame.digest.as_ref());
-    writer.field(&frame.passed);
-    writer.option(frame.stands_for.as_ref());
+    writer.option(Some(&write_proofs(&frame.proofs)[..]).filter(|proofs| !proofs.is_empty()));
     writer.field(&frame.missing);
     writer.field(&frame.lacks);
     writer.field(&frame.descent_ms);
@@ -153,10 +183,7 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
         made: reader.option()?,
         stirs: reader.list()?,
         answers: reader.list()?,
-        route: reader.field()?,
-        digest: reader.option()?,
-        passed: reader.field()?,
-        stands_for: reader.option()?,
+        proofs: read_proofs(&reader.field::<Vec<u8>>()?)?,
         missing: reader.field()?,
         lacks: reader.field()?,
         descent_ms: reader.field()?,
@@ -294,6 +321,7 @@ mod tests {
     use crate::Stir;
     use crate::edge::{Bands, Kind, Rhythm};
     use crate::message::encode;
+    use crate::order::{Digest, LogicalClock, Waypoint};
     use crate::past::{Past, Since};
     use crate::timing::TICK;
 
@@ -301,7 +329,7 @@ mod tests {
     fn busy() -> Note {
         let (stirs, mut rows) = (smallvec![Stir { news: 3, moves: 200 }], Rows::of_shape(1));
         rows.push([23_456_789, 1_051_234]);
-        let made = crate::LogicalClock::new(Instant(0)).stamp(TICK, Instant(3_600_000_000));
+        let made = LogicalClock::new(Instant(0)).stamp(TICK, Instant(3_600_000_000));
         let frame = Arc::new(Frame { news: 3, made, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
         let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
         let channel = Channel { tree: TreeName(u64::MAX), child: 150 };
@@ -312,6 +340,8 @@ mod tests {
     fn full(header: Header) -> Note {
         let (note, only) = (busy(), |place| (0..8).map(|at| at == place).collect());
         let since = |micros| Some(Since::new(Instant(micros), Instant(0)));
+        let made = |micros| LogicalClock::new(Instant(0)).stamp(TICK, Instant(micros));
+        let at = |route, id| Waypoint { route, id };
         let frame = Frame {
             id: 1,
             oldest: Instant::LONG_AGO,
@@ -330,11 +360,18 @@ mod tests {
             restarted: since(7_000),
             news: 8,
             moves: 700,
-            route: 9,
-            made: crate::LogicalClock::new(Instant(0)).stamp(TICK, Instant(19_000_000)),
-            passed: vec![crate::Waypoint::new(15, 16, None)],
-            digest: crate::Digest::of([].into_iter()),
-            stands_for: Some(crate::Waypoint::new(17, 18, None)),
+            made: made(19_000_000),
+            proofs: smallvec![
+                Proof {
+                    lane: 2,
+                    at: at(17, 18),
+                    passed: smallvec![at(15, 16), at(20, 21)],
+                    is_behind: true,
+                    digest: Some(Digest::of_a_place(at(9, 9))),
+                    made: made(22_000_000),
+                },
+                Proof { lane: 0, at: at(24, 25), passed: smallvec![], is_behind: false, digest: None, made: None },
+            ],
             descent_ms: 10,
             stirs: smallvec![Stir::default(); 2],
             answers: smallvec![11],

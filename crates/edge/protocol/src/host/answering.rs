@@ -166,8 +166,8 @@ impl Host {
                 self.note_call(place, now);
             }
         }
-        if let Some(course) = self.course.take_if(|_| has_answered) {
-            self.share_course(course, post);
+        if has_answered && self.marking.is_in_the_answers {
+            self.owe_a_mark(post);
         }
         if now >= self.mirror_due() {
             self.mirror(post);

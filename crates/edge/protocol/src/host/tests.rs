@@ -42,6 +42,10 @@ impl crate::edge::Post for Outside {
 }
 
 impl Post for Outside {
+    fn boot(&self) -> u64 {
+        1
+    }
+
     fn mirror(&mut self, to: NodeId, mirror: Mirror) {
         self.mirrors.push((to, mirror));
     }

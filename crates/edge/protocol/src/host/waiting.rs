@@ -128,6 +128,7 @@ impl Host {
 
     /// Gives up each child that is missing, and drops each frame that is older than a lease.
     pub fn expire(&mut self, now: Instant) {
+        self.table.take_what_was_put_off(&self.rhythm, now);
         while let Some(place) = self.table.due_for_review(now) {
             if now >= self.missing_from(place) {
                 self.table.give_up(place, now);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Child, Unechoed};
-use crate::edge::{Favour, Heard, Post, Schedule};
+use crate::edge::{Favour, Heard, Post, Schedule, Unproved};
 use crate::timing::{PATIENCE, RETRY, TICK};
 use crate::{Frame, Instant, Places};
 
@@ -58,6 +58,27 @@ impl Child {
         (self.answer, self.refusals) = (Some(answer), 0);
     }
 
+    /// The same for a part, which passes its answer on. Another host's that may have an older reading is [put off](crate::edge::Unproved).
+    pub fn take_if_in_order(&mut self, answer: Heard, post: &impl Post) {
+        let (rhythm, mut unproved) = (self.rhythm(post), std::mem::replace(&mut self.unproved, Unproved::NONE));
+        match self.answer.as_ref().filter(|held| !answer.is_from_same_start(held) && !answer.follows(held)) {
+            Some(held) => unproved.put_off(answer, held, &rhythm),
+            None => {
+                self.take(answer.clone());
+                unproved.weigh_against(&answer, &rhythm, |it| self.prefers(it, post));
+            }
+        }
+        self.unproved = unproved;
+    }
+
+    /// Takes an answer that has been put off for long enough, and says when next to ask.
+    pub fn take_what_was_put_off(&mut self, post: &impl Post) -> Instant {
+        if let Some(answer) = self.unproved.take_if_due(post.now()).filter(|it| self.prefers(it, post)) {
+            self.take(answer);
+        }
+        self.unproved.due()
+    }
+
     /// Nothing would change for a fuller answer, so no other host need be asked for one.
     pub fn be_content(&mut self) {
         self.fuller = None;
@@ -107,6 +128,14 @@ impl Child {
             let since = self.sent_at();
             self.unechoed.get_or_insert(Unechoed { since, next_try: since + TICK });
             self.refusals = self.refusals.saturating_add(1);
+        }
+    }
+
+    /// Has every host answer it at once. The one whose answer is held may have sent a later, and the others may since have passed that.
+    pub fn ask_again(&mut self) {
+        if self.sent.is_some() && !self.is_retiring {
+            let since = self.unechoed.map_or(self.sent_at(), |unechoed| unechoed.since);
+            self.unechoed = Some(Unechoed { since, next_try: Instant::LONG_AGO });
         }
     }
 

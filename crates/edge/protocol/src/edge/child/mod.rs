@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 
 use super::{
     Awaiting, Banding, Change, Channel, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
+    Unproved,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LACK_LIFE, PATIENCE, TICK};
@@ -82,6 +83,8 @@ pub struct Child {
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
+    /// See [`Child::take_if_in_order`].
+    unproved: Unproved<Heard>,
     /// How many that it could not use have come from its host since.
     refusals: u8,
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until then.
@@ -168,6 +171,7 @@ impl Child {
             tried_better: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
+            unproved: Unproved::NONE,
             refusals: 0,
             fuller: None,
             widest: None,

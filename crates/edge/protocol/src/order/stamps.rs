@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::Instant;
 
 /// The least and the greatest of a cut, in hundredths of a second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamps {
     least: u64,
     spread: u64,
@@ -28,6 +28,11 @@ impl Stamps {
             Stamps { least, spread: one.greatest().max(other.greatest()) - least }
         };
         sources.reduce(|one, other| one.zip(other).map(both))?
+    }
+
+    /// With a greatest that is no lower than the `other`'s.
+    pub(super) fn up_to(self, other: Stamps) -> Stamps {
+        Stamps { spread: self.greatest().max(other.greatest()) - self.least, ..self }
     }
 
     pub fn are_after(self, earlier: Stamps) -> bool {

@@ -1,0 +1,48 @@
+//! A node is slow to turn to another host's frame that may have an older reading, since no value below could change on it.
+//!
+//! The host in use usually sends as much a moment later, or else the other passes it. If neither happens, the frame is taken
+//! all the same, and still renews equal values.
+
+use super::{Heard, Rhythm};
+use crate::Instant;
+use crate::timing::{PATIENCE, TICK};
+
+/// The last such frame from one neighbour, with whatever its owner needs to take it.
+pub struct Unproved<T> {
+    /// With the time at which the first of them came.
+    waiting: Option<(T, Instant)>,
+    due: Instant,
+}
+
+impl<T: AsRef<Heard>> Unproved<T> {
+    pub const NONE: Unproved<T> = Unproved { waiting: None, due: Instant::NEVER };
+
+    /// It is preferred to the frame that is `held`.
+    pub fn put_off(&mut self, new: T, held: &Heard, rhythm: &Rhythm) {
+        let since = self.waiting.as_ref().map_or(new.as_ref().came, |&(_, since)| since);
+        self.waiting = Some((new, since));
+        self.weigh_against(held, rhythm, |_| true);
+    }
+
+    /// Another frame is now `held`.
+    ///
+    /// News, or a gateway that this lacks, waits about as long as stamps would take to prove it. Anything else waits until this is late.
+    pub fn weigh_against(&mut self, held: &Heard, rhythm: &Rhythm, is_still_preferred: impl FnOnce(&T) -> bool) {
+        self.waiting.take_if(|(new, _)| !is_still_preferred(new));
+        self.due = self.waiting.as_ref().map_or(Instant::NEVER, |&(ref new, since)| {
+            let when_late = (held.frame.oldest + rhythm.late).clamp(since + TICK / 2, since + PATIENCE / 2);
+            let for_more = since + rhythm.depth.clamp(TICK / 4, 2 * TICK);
+            if new.as_ref().has_more_than(held) { for_more.min(when_late) } else { when_late }
+        });
+    }
+
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
+    pub fn take_if_due(&mut self, now: Instant) -> Option<T> {
+        let (new, _) = self.waiting.take_if(|_| self.due <= now)?;
+        self.due = Instant::NEVER;
+        Some(new)
+    }
+}
