@@ -32,7 +32,8 @@ impl Times {
             let period = |draws: &mut Draws| Duration::from_millis(draws.pick(&[1_400, 3_000, 6_000]));
             let drawn = (self.has_slow_meters && draws.percent(60)).then(|| period(draws));
             let period = *self.meters.entry(input.known_name().to_owned()).or_insert(drawn);
-            let needs_none = period.is_none_or(|it| it * 9 / 4 < Duration::from_secs(lease));
+            let is_timed = program.relations.iter().any(Relation::is_timer);
+            let needs_none = period.is_none_or(|it| !is_timed && it * 9 / 4 < Duration::from_secs(lease));
             if !needs_none || draws.percent(20) {
                 let fresh = lease + period.map_or(0, |it| it.as_secs()) + draws.pick(&[1, 4, 12]);
                 text.insert_str(input.span.end, &format!(" fresh {fresh} s"));

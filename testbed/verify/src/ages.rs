@@ -21,12 +21,14 @@ pub struct Age {
     pub lease: Duration,
     /// No setpoint may rest on an older reading.
     pub fresh: Duration,
+    /// Whether the program has a timer. A slow meter is then owed no more than a quick one.
+    is_timed: bool,
 }
 
 impl Age {
     pub fn of(program: &Program, input: &Relation) -> Age {
         let lease = program.timing.promised_age();
-        Age { lease, fresh: input.fresh.unwrap_or(lease) }
+        Age { lease, fresh: input.fresh.unwrap_or(lease), is_timed: program.relations.iter().any(Relation::is_timer) }
     }
 
     /// Up to this age the sample that was `taken` then must count. That is until a whole lease no longer fits within `fresh`, and for a
@@ -34,7 +36,7 @@ impl Age {
     pub fn surely_fresh(self, series: &Series, taken: Time) -> Duration {
         let less_drift = |length: Duration| length - length / 200;
         let is_quick = || series.latest(Time(taken.0.saturating_sub(1))).is_some_and(|last| taken - last.at <= QUICK);
-        let more = if self.lease == USUAL_LEASE || is_quick() { Duration::ZERO } else { less_drift(self.lease / 2) };
+        let more = if self.lease == USUAL_LEASE || self.is_timed || is_quick() { Duration::ZERO } else { less_drift(self.lease / 2) };
         less_drift(self.fresh - self.lease) + more.max(SURELY_FRESH)
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 pub use poletop_number::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, Diagnostics, Number, ProgramName, Source, Span, Stop, Timing};
+use crate::{Bounds, Diagnostics, Number, ProgramName, Source, Span, Stop, Timing, length_of_time};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
@@ -153,6 +153,21 @@ impl Program {
             }
         }
         reached
+    }
+
+    /// What its lease, pace and ages mean to an operator, in a sentence each. There are none for a program that declares none.
+    pub fn times_in_words(&self) -> Vec<String> {
+        let (lease, pace) = (self.timing.promised_age(), self.timing.pace());
+        let lease = (lease > Timing::USUAL.promised_age()).then(|| {
+            format!("Its lease is {}: a gateway that is cut off keeps its setpoint, and misses a stop, for that long.", length_of_time(lease))
+        });
+        let pace = (pace > Timing::USUAL.pace()).then(|| {
+            format!("Its pace is {}: a value that only drifts moves a setpoint no more often. News goes at once.", length_of_time(pace))
+        });
+        let ages = self.relations.iter().filter_map(|input| {
+            Some(format!("A setpoint may rest on a reading of `{}` that is {} old.", input.name, length_of_time(input.fresh?)))
+        });
+        lease.into_iter().chain(pace).chain(ages).collect()
     }
 
     /// For a `hold` output, or the commands of a state that is no timer, if it could depend on inputs whose `fresh` is longer than the

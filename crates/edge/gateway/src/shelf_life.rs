@@ -13,7 +13,7 @@ use crate::Instant;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ShelfLife {
     held_for: Duration,
-    /// By how much the lease exceeds the usual one.
+    /// By how much older than usual its hosts let a frame be.
     longer_lease: Duration,
 }
 
@@ -22,7 +22,7 @@ impl ShelfLife {
         let lease = timing.promised_age();
         let beyond = input.fresh.unwrap_or(lease).saturating_sub(lease);
         // A slow clock could add a quarter of a percent.
-        ShelfLife { held_for: beyond - beyond / 400, longer_lease: lease - Timing::USUAL.promised_age() }
+        ShelfLife { held_for: beyond - beyond / 400, longer_lease: timing.of_frames().beyond_usual() }
     }
 
     /// From when the leases that rest on a sample count.

@@ -1,5 +1,7 @@
-//! Meters that seldom report, beside sensors that do so at each tick.
+//! Meters that seldom report, beside sensors that do so at each tick; and what a longer lease saves.
 
+use poletop_compiler::explain::{LinkModel, Report};
+use poletop_language::Attachment;
 use poletop_record::Source;
 use poletop_scenario::{Happening, PlantEvent, ProgramText};
 
@@ -51,6 +53,21 @@ fn a_slow_meter_and_a_quick_sensor_serve_one_program_and_each_goes_missing_on_ti
     assert!((1.0..=2.0).contains(&quick) && (11.0..=12.0).contains(&slow), "{quick} s and {slow} s");
     let of_f1 = outcome.inverters("feeder", "f1");
     assert!(outcome.failsafes().iter().all(|(inverter, _)| of_f1.contains(inverter)));
+}
+
+#[test]
+fn explain_gives_a_calm_gateways_megabytes_within_one_and_a_half_times() {
+    for (times, length) in [("", 8.0), ("lease 10 s. pace 1 s.", 60.0)] {
+        let mut scenario = Stage::village("curtail", length).attached(Attachment::Standard).0;
+        (scenario.sun, scenario.trace, scenario.program.text) = (0.0, false, format!("{times}{}", scenario.program.text));
+        let program = poletop_language::check("calm.rules", &scenario.program.text).unwrap();
+        let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
+        let bills = Report::new(&program, &plan, None, LinkModel::STANDARD).unwrap().gateways;
+        let measured = crate::outcome::simulate(&scenario, Default::default()).unwrap().plant.field.gateways;
+        let measured_mb: f64 = bills.iter().map(|bill| measured[&bill.gateway] * 30.0 * 86_400.0 / 1e6).sum();
+        let ratio = bills.iter().map(|bill| bill.calm_mb).sum::<f64>() / measured_mb;
+        assert!((1.0 / 1.5..1.5).contains(&ratio), "`{times}`: {ratio} times");
+    }
 }
 
 /// Of a meter that is behind another gateway.

@@ -27,23 +27,25 @@ pub struct Check {
 
 impl Check {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let mut found = Diagnostics::default();
-        if let Err(errors) = self.check(&mut found) {
+        let (mut found, mut times) = (Diagnostics::default(), Vec::new());
+        if let Err(errors) = self.check(&mut found, &mut times) {
             found.0.extend(errors.0);
         }
         let accepted = !found.has_errors();
         if self.json {
-            println!("{:#}", serde_json::json!({ "accepted": accepted, "diagnostics": found.reports() }));
+            println!("{:#}", serde_json::json!({ "accepted": accepted, "diagnostics": found.reports(), "times": times }));
         } else {
             terminal::show(&found);
             self.conclude(&found);
+            times.iter().filter(|_| accepted).for_each(|sentence| println!("{sentence}"));
         }
         Ok(if accepted { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    fn check(&self, warnings: &mut Diagnostics) -> Result<(), Diagnostics> {
+    fn check(&self, warnings: &mut Diagnostics, times: &mut Vec<String>) -> Result<(), Diagnostics> {
         let program = poletop_language::load(&self.program)?;
         warnings.0.extend(program.warnings.0.iter().cloned());
+        *times = program.times_in_words();
         let program = program.refusing_hazards()?;
         if let Some(folder) = &self.grid {
             let grid = crate::grid_folder::load(folder)?;

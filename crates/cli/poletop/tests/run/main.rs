@@ -13,4 +13,5 @@ mod opendss;
 mod processes;
 mod remodel;
 mod scada;
+mod slow_meters;
 mod trial;

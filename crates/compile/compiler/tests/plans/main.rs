@@ -13,6 +13,7 @@ mod random;
 mod refusals;
 mod seats;
 mod shapes;
+mod times;
 mod together;
 mod trees;
 mod wired;
