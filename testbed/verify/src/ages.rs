@@ -36,7 +36,11 @@ impl Age {
     pub fn surely_fresh(self, series: &Series, taken: Time) -> Duration {
         let less_drift = |length: Duration| length - length / 200;
         let is_quick = || series.latest(Time(taken.0.saturating_sub(1))).is_some_and(|last| taken - last.at <= QUICK);
-        let more = if self.lease == USUAL_LEASE || self.is_timed || is_quick() { Duration::ZERO } else { less_drift(self.lease / 2) };
+        let more = if self.lease == USUAL_LEASE || self.is_timed || is_quick() {
+            Duration::ZERO
+        } else {
+            less_drift(self.lease / 2)
+        };
         less_drift(self.fresh - self.lease) + more.max(SURELY_FRESH)
     }
 }

@@ -284,7 +284,8 @@ impl Passes<'_> {
             let doubts = Doubts::of(&ground, &scope, nodes.gateways.len());
             let gateways =
                 plan.parts.iter().flat_map(|part| &part.gateways).map(|leaf| NodeId::of(&leaf.name)).collect();
-            let layout = Arc::new(ScopeLayout::new(&ground, &scope, &sizes, (tree, plan.parts[0].timing), &nodes, &locals));
+            let layout =
+                Arc::new(ScopeLayout::new(&ground, &scope, &sizes, (tree, plan.parts[0].timing), &nodes, &locals));
             PlannedScope { areas: areas(&outline), outline: Arc::new(outline), layout, plan, doubts, gateways }
         };
         Ok(scopes.into_par_iter().zip(sizes).zip(outlines).zip(trees).map(plan).collect())

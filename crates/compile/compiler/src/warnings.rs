@@ -8,7 +8,9 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId,
 use poletop_plan::{Derivation, Rows};
 
 use crate::cost::constants::{BUSY_HOURS, DEFAULT_CORES, FRAMES_PER_S, LEASE_FOR_WIDE_SCOPES_S, OPERATION_CPU_S};
-use crate::explain::{Bill, DEADLINE_MS, GatewayLoad, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict};
+use crate::explain::{
+    Bill, DEADLINE_MS, GatewayLoad, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict,
+};
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
@@ -116,7 +118,8 @@ fn furthest_beyond_its_plan<'a>(bills: impl Iterator<Item = &'a Bill>) -> Option
 
 fn data_plans(program: &Program, findings: &[&Findings]) -> Option<Diagnostic> {
     let all = findings.iter().filter_map(|it| it.beyond_plans.as_ref());
-    let bill @ Bill { gateway, calm_mb, mb, plan_mb, .. } = furthest_beyond_its_plan(all.clone().map(|(bill, _)| bill))?;
+    let bill @ Bill { gateway, calm_mb, mb, plan_mb, .. } =
+        furthest_beyond_its_plan(all.clone().map(|(bill, _)| bill))?;
     let others = match all.map(|(_, count)| count).sum::<usize>() - 1 {
         0 => String::new(),
         more => format!(" (and so for {})", counted(more, "other gateway")),
@@ -137,7 +140,8 @@ fn data_plans(program: &Program, findings: &[&Findings]) -> Option<Diagnostic> {
 fn wide_scope(program: &Program, findings: &[&Findings]) -> Option<Diagnostic> {
     let (scope, gateways) = findings.iter().filter_map(|it| it.wide_scope.as_ref()).max_by_key(|it| (it.1, &it.0))?;
     let lease = length_of_time(program.timing.promised_age());
-    let warning = Diagnostic::warning(format!("a lease of {lease} is short for `{scope}`, which spans areas on poor links"));
+    let warning =
+        Diagnostic::warning(format!("a lease of {lease} is short for `{scope}`, which spans areas on poor links"));
     Some(warning.help(format!("any of its {gateways} gateways that is late holds back the leases of all")).help(format!(
         "put the rules that span areas in a program of their own, with a lease of {LEASE_FOR_WIDE_SCOPES_S} s or more, such as `lease 30 s.`"
     )))
@@ -266,14 +270,15 @@ fn costs(program: &Program, findings: &[&Findings], warnings: &mut Diagnostics) 
         let (hops, ms) = (delay.hops, delay.paced_ms - delay.by_pace_ms);
         let (age, most) = (delay.oldest_reading_ms(), delay.most_age_ms);
         let title = match fails_safe {
-            true => format!(
-                "`{scope}` would fail safe: its readings can be {age:.0} ms old, and {most} is the most"
-            ),
+            true => format!("`{scope}` would fail safe: its readings can be {age:.0} ms old, and {most} is the most"),
             false => format!("`{scope}` can take {hops} hops and {ms:.0} ms, and the deadline is {DEADLINE_MS} ms"),
         };
         report(title, &slowest.blame, "most is sent for this rule", fails_safe);
         // An overfull link is too slow for any lease.
-        if fails_safe && most == program.timing.promised_age().as_millis() as f64 && !overloaded.contains_key(&Resource::Link) {
+        if fails_safe
+            && most == program.timing.promised_age().as_millis() as f64
+            && !overloaded.contains_key(&Resource::Link)
+        {
             let help = format!("its lease is too short for its links: try `lease {} s.`", (2.0 * age / 1e3).ceil());
             for last in [warnings.0.last_mut(), unfit.0.last_mut()].into_iter().flatten() {
                 *last = last.clone().help(help.clone());

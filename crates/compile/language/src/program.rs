@@ -159,13 +159,23 @@ impl Program {
     pub fn times_in_words(&self) -> Vec<String> {
         let (lease, pace) = (self.timing.promised_age(), self.timing.pace());
         let lease = (lease > Timing::USUAL.promised_age()).then(|| {
-            format!("Its lease is {}: a gateway that is cut off keeps its setpoint, and misses a stop, for that long.", length_of_time(lease))
+            format!(
+                "Its lease is {}: a gateway that is cut off keeps its setpoint, and misses a stop, for that long.",
+                length_of_time(lease)
+            )
         });
         let pace = (pace > Timing::USUAL.pace()).then(|| {
-            format!("Its pace is {}: a value that only drifts moves a setpoint no more often. News goes at once.", length_of_time(pace))
+            format!(
+                "Its pace is {}: a value that only drifts moves a setpoint no more often. News goes at once.",
+                length_of_time(pace)
+            )
         });
         let ages = self.relations.iter().filter_map(|input| {
-            Some(format!("A setpoint may rest on a reading of `{}` that is {} old.", input.name, length_of_time(input.fresh?)))
+            Some(format!(
+                "A setpoint may rest on a reading of `{}` that is {} old.",
+                input.name,
+                length_of_time(input.fresh?)
+            ))
         });
         lease.into_iter().chain(pace).chain(ages).collect()
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
 use itertools::Itertools;
 use poletop_keeper::{Change, ProgramText, Shelved, Snapshot};
-use poletop_language::{Gateways, Grid, counted};
+use poletop_language::{Gateways, Grid, Program, counted, length_of_time};
 use poletop_plan::ProgramName;
 
 use crate::api::{Computed, Effect, Preview, Source};
@@ -23,7 +23,11 @@ const MANY: usize = 20;
 
 impl Inspector {
     pub fn preview(&self, snapshot: &Snapshot, change: Change) -> Result<Preview, Error> {
-        let Some(replaces) = snapshot.deploys().next_back() else { return Ok(Preview::default()) };
+        let Some(replaces) = snapshot.deploys().next_back() else {
+            let first =
+                if let Change::Deploy { program: Some(text), .. } = &change { text.checked().ok() } else { None };
+            return Ok(Preview { summary: times([None, first.as_ref()]), ..Preview::default() });
+        };
         let (replaces, names) = (Some(replaces.0), snapshot.programs_of(&change));
         let is_promotion = matches!(change, Change::Promote { .. });
         let is_rollback = matches!(change, Change::Rollback { .. });
@@ -47,6 +51,10 @@ impl Inspector {
         };
         if let [name] = &names[..] {
             preview.tell_of_the_others(name, [snapshot, &after], is_unnamed);
+        }
+        for name in names.iter().filter(|name| texts(name)[0] != texts(name)[1]) {
+            let named = [snapshot, &after].map(|it| it.programs().checked().iter().find(|it| it.name == *name));
+            preview.summary.extend(times(named));
         }
         for Shelved { fact, what } in after.shelved_since(snapshot) {
             preview.shelved.push(fact);
@@ -123,6 +131,16 @@ fn moves(old: &Grid, new: &Grid) -> Option<String> {
     Some(format!(
         "{id} would move from the gateway {from} to {to}, which controls it only if its gateway.toml has it.{others}"
     ))
+}
+
+/// What the times that a program declares mean, and what becomes of the lease of the one that it replaces.
+fn times([before, after]: [Option<&Program>; 2]) -> Vec<String> {
+    let leases = before.zip(after).map(|(before, after)| [before, after].map(|it| it.timing.promised_age()));
+    let change = leases.filter(|[old, new]| old != new).map(|[old, new]| {
+        let meanwhile = if new < old { " A gateway that is cut off now keeps the longer one." } else { "" };
+        format!("The lease would go from {} to {}.{meanwhile}", length_of_time(old), length_of_time(new))
+    });
+    change.into_iter().chain(after.into_iter().flat_map(Program::times_in_words)).collect()
 }
 
 impl Preview {

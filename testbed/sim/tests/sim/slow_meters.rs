@@ -59,7 +59,8 @@ fn a_slow_meter_and_a_quick_sensor_serve_one_program_and_each_goes_missing_on_ti
 fn explain_gives_a_calm_gateways_megabytes_within_one_and_a_half_times() {
     for (times, length) in [("", 8.0), ("lease 10 s. pace 1 s.", 60.0)] {
         let mut scenario = Stage::village("curtail", length).attached(Attachment::Standard).0;
-        (scenario.sun, scenario.trace, scenario.program.text) = (0.0, false, format!("{times}{}", scenario.program.text));
+        (scenario.sun, scenario.trace, scenario.program.text) =
+            (0.0, false, format!("{times}{}", scenario.program.text));
         let program = poletop_language::check("calm.rules", &scenario.program.text).unwrap();
         let plan = poletop_compiler::compile(&program, &scenario.grid, &Default::default()).unwrap();
         let bills = Report::new(&program, &plan, None, LinkModel::STANDARD).unwrap().gateways;

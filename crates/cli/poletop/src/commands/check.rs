@@ -33,7 +33,10 @@ impl Check {
         }
         let accepted = !found.has_errors();
         if self.json {
-            println!("{:#}", serde_json::json!({ "accepted": accepted, "diagnostics": found.reports(), "times": times }));
+            println!(
+                "{:#}",
+                serde_json::json!({ "accepted": accepted, "diagnostics": found.reports(), "times": times })
+            );
         } else {
             terminal::show(&found);
             self.conclude(&found);

@@ -31,7 +31,8 @@ fn a_slow_meter_and_a_quick_sensor_serve_one_program_and_each_goes_missing_on_ti
         let at = failsafe(inverter).expect("it fails safe");
         (at - record.plant.readings[input].devices[device].latest(at).unwrap().at).as_secs_f64()
     };
-    let on_the_bus = poletop_scenario::cells(&record.revisions.values().next().unwrap().grid, "inverter", ["id", "bus"]);
+    let on_the_bus =
+        poletop_scenario::cells(&record.revisions.values().next().unwrap().grid, "inverter", ["id", "bus"]);
     let on_the_bus = Vec::from_iter(on_the_bus.iter().filter(|[_, bus]| *bus == "f1b5").map(|[id, _]| *id));
     let (quick, slow) = (age("f2i0", "power", "f2i0"), age(on_the_bus[0], "voltage", "f1b5"));
     assert!((1.0..=5.0).contains(&quick) && (8.5..=11.0).contains(&slow), "{quick} s and {slow} s");

@@ -7,7 +7,8 @@ use serde::Serialize;
 
 use super::cadence::Cadence;
 use super::constants::{
-    BUSY_HOURS, CALM_SHARE, GATEWAY_EXCHANGE_BYTES, GATEWAY_UPKEEP_BYTES_PER_S, PACKET_OVERHEAD_BYTES, SECONDS_PER_MONTH,
+    BUSY_HOURS, CALM_SHARE, GATEWAY_EXCHANGE_BYTES, GATEWAY_UPKEEP_BYTES_PER_S, PACKET_OVERHEAD_BYTES,
+    SECONDS_PER_MONTH,
 };
 use super::duty::sends_per_s;
 use super::traffic::packets;

@@ -104,7 +104,14 @@ impl Delay {
             let unseen = if own.is_some() { Path::default() } else { Path::default().across(LinkModel::STANDARD) };
             let urgent_ms = path.ms + queue_ms + path.burst * RESEND_MS;
             let doubt_ms = path.doubt_ms + unseen.ms + unseen.doubt_ms;
-            Delay { hops: path.hops, urgent_ms, paced_ms: urgent_ms + pacing_ms + by_pace_ms, doubt_ms, by_pace_ms, most_age_ms }
+            Delay {
+                hops: path.hops,
+                urgent_ms,
+                paced_ms: urgent_ms + pacing_ms + by_pace_ms,
+                doubt_ms,
+                by_pace_ms,
+                most_age_ms,
+            }
         };
         let each = paths.into_iter().enumerate().map(from_gateways);
         each.max_by(|a, b| a.oldest_reading_ms().total_cmp(&b.oldest_reading_ms())).expect("a tree has a root")

@@ -111,7 +111,12 @@ pub fn predict(layout: &Layout, hosting: &Hosting) -> BySite<Load> {
                 }
             }
             for &child in &children {
-                add_edge(&mut tallies, (&scope.nodes[child], Cadence::of(scope.timing)), hosting.of(&scope.tree, child)[0], &hosts);
+                add_edge(
+                    &mut tallies,
+                    (&scope.nodes[child], Cadence::of(scope.timing)),
+                    hosting.of(&scope.tree, child)[0],
+                    &hosts,
+                );
             }
             add_gateways_and_mirrors(&mut tallies, layout, (scope, node, &children), &hosts);
         }
@@ -127,7 +132,8 @@ pub fn predict(layout: &Layout, hosting: &Hosting) -> BySite<Load> {
 fn add_edge(tallies: &mut BySite<Tally>, (child, cadence): (&NodeLayout, Cadence), below: Site, hosts: &[Site]) {
     for (rank, &above) in hosts.iter().enumerate().filter(|&(_, &above)| above != below) {
         for (from, to, pass) in [(below, above, Pass::Up), (above, below, Pass::Down)] {
-            let flow = Flow::between_sites(child.frame(pass), pass, if rank == 0 { SENDS_PER_S } else { 0.0 }).at(cadence);
+            let flow =
+                Flow::between_sites(child.frame(pass), pass, if rank == 0 { SENDS_PER_S } else { 0.0 }).at(cadence);
             tallies[from as usize].controllers[OUT] += flow;
             tallies[to as usize].controllers[IN] += flow;
             if rank == 0 {

@@ -234,7 +234,9 @@ impl<'a> Outlook<'a> {
             worst.is_some_and(|link| link != LinkModel::STANDARD)
         };
         let at_risk = self.scopes.iter().filter(|ScopeLayout { tree, timing, .. }| {
-            timing.promised_age().as_secs() < LEASE_FOR_WIDE_SCOPES_S && tree.is_hub[0] && tree.sites.iter().any(is_poor)
+            timing.promised_age().as_secs() < LEASE_FOR_WIDE_SCOPES_S
+                && tree.is_hub[0]
+                && tree.sites.iter().any(is_poor)
         });
         let sizes = at_risk.map(|scope| (scope.nodes.iter().map(|node| node.gateways.len()).sum(), &scope.name));
         sizes.max().map(|(gateways, name)| (name.clone(), gateways))

@@ -44,7 +44,11 @@ fn plan_in(sheet: &Sheet, row: usize, column: Option<usize>) -> Result<Option<f6
     let text = sheet.cell(row, column);
     text.parse().ok().filter(|mb: &f64| mb.is_finite() && *mb > 0.0).map(Some).ok_or_else(|| {
         let label = "give the megabytes a month as a number above 0, or leave it empty";
-        Diagnostic::error(format!("`{text}` is no value for `{PLAN_COLUMN}`")).at(sheet.source(), sheet.cell_span(row, column), label)
+        Diagnostic::error(format!("`{text}` is no value for `{PLAN_COLUMN}`")).at(
+            sheet.source(),
+            sheet.cell_span(row, column),
+            label,
+        )
     })
 }
 
@@ -63,7 +67,8 @@ pub fn gateways<'a>(grid: &'a Grid, site_list: &SiteList) -> Result<Vec<Gateway<
             let [of_bus, feeder_of_bus] = buses.get(bus).copied().unwrap_or_default();
             let Some(&home) = sites.get(controller).or(sites.get(of_bus)) else { continue };
             let feeder = [feeder, feeder_of_bus].into_iter().find(|feeder| !feeder.is_empty());
-            let known = found.entry(names.name(table, id)).or_insert(Found { homes: [home; 2], feeder, stated, plan_mb });
+            let known =
+                found.entry(names.name(table, id)).or_insert(Found { homes: [home; 2], feeder, stated, plan_mb });
             if let (Some(one), Some(other), Some(column)) = (known.stated, stated, link)
                 && one != other
             {

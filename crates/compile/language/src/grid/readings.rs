@@ -44,7 +44,11 @@ fn too_old(program: &Program, input: &Relation, sheet: &Sheet, errors: &mut Diag
         _ if sheet.cell(row, column).is_empty() => false,
         _ => {
             let error = Diagnostic::error(format!("`{}` is no value for `{AGE}`", sheet.cell(row, column)));
-            errors.push(error.at(sheet.source(), sheet.cell_span(row, column), "give the reading's age in seconds, or leave it empty"));
+            errors.push(error.at(
+                sheet.source(),
+                sheet.cell_span(row, column),
+                "give the reading's age in seconds, or leave it empty",
+            ));
             false
         }
     };
