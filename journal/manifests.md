@@ -69,7 +69,7 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 - **A lifted override never ended** at a gateway that had been off, if the newest manifest no longer covered its save. Its host had an older one that did, and so dropped the piece without telling the keepers.
   The gateway refused that one for its age. It now keeps it, as its host does.
 - **A keeper looped until memory ran out.** It could not yet be sure of its log, fell back on the saves that it had noted for a plan, found those out of date, and issued them again. Seed 117900021 showed it.
-  Other changes have since redrawn that seed, and no test has taken its place.
+  Other changes have since redrawn that seed, and three kinds of restart on the keepers' bench, in 280 draws, did not meet it. A unit test sets the state up instead. Noted saves now go out only once.
 - Restored keepers gave out an override before their plan. Their board ended it by a manifest and, having no plan of theirs, did not tell them. So it stayed listed.
 - An override with both bounds was confirmed while only the upper was in force (seed 79900158).
 - A host that was behind took every turn at a gateway, with rows that no manifest would name (seed 117900063).

@@ -47,7 +47,7 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | change | why | is it as strict? |
 | --- | --- | --- |
 | Tests of named absences and doubt, of lifts as messages and the waits between kinds of change, of what hosts stored of leases, of mixed fleets, and of `testbed/twins`, are deleted. | They went with their mechanisms. | Each meaning that is left has a test, but for those in the first table. |
-| Eight stories, the Rust tests and one outside check of going back a release are deleted. | Going back is now a restore. | They went with their mechanism, and the joining of two logs is still tested. No test plays the new procedure. |
+| Eight stories, the Rust tests and one outside check of going back a release are deleted. | Going back is now a restore. | They went with their mechanism, and the joining of two logs is still tested. The story `going_back_a_release_by_a_restore` plays the new procedure, given the earlier build. |
 | Tests of `hold` outputs behind `optional` readings, ramps or states that are not `kept` want one command and an alarm. | Those outputs are not sure. | They ask less, by design. Sure outputs must have every command, now at a device that shows each repeat. |
 | Three stories count only writes that are `new`. | The client is told of a value that may be in force. | Yes. The manual has always said that such a write is no actuation. |
 | `known_issue_` tests give a figure in place of `should_panic`, and four open stories are now played. | They passed however bad they got. | Stricter. Many bounds are loose. |
@@ -82,6 +82,15 @@ Another reader (a model), who wrote none of these, checked them afterwards.
 | `stop_leaves_a_battery_discharging` waits 3 s before the stop. | Yes. It asserts the same, and now always meets the case in which the stop must be confirmed. |
 | `restore_of_the_right_backup_leaves_out_its_schedules` saves with `--yes`. | **No.** All its saves did, so a refusal before the loss, or after the right restore, would have passed. Only the save that does drop lost rows says so now. That one is stricter, since the right row can then come only from the backup. |
 | The wait for a newer assignment runs from the first word of it. | Yes. No test changed. |
+
+These came with the cures of the last wrong values.
+
+| change | why |
+| --- | --- |
+| `shared` in `cases/through-states` is held by a neighbour's state, and `liftable-latches.rules` has gone with its warning. | [Every latch now holds](marks-through-states.md#latches-that-no-gateway-can-read-alone). The new `shared_up` shows the same marks. |
+| `phantom` goes by what a plan computes. The compiler's wiring takes no latch's value below a silent site. | So does the gateway. Neither changes anything for a program with no such latch. |
+| Three columns of a schedule's test need `--ignore`. | [They are not understood](ignored-columns.md#a-column-must-be-understood), so they are refused without it. |
+| The search lets keepers refuse a deploy that declares an output `hold` after a stop. | Its stops now hold those outputs. Before, they tested none. |
 
 ## The 21 rows of wrong or missed values
 
