@@ -103,3 +103,13 @@ These came with the cures of the last wrong values.
 | A `hold` command that ends and begins while its gateway is away | **It is cured only for a numbered command.** The rest is among what cannot be cured, with its test. |
 | An `optional` reading that is left out on harsh links | **No test, and it was never traced.** It is among the limits. |
 | Seeds 79800493 and 79800085 | The same seeds, now in twelve draws each. They were never traced, so nothing shows which change cured them. |
+
+## With [one edge for all plans](one-edge-for-all-plans.md)
+
+| change | why it asks as much |
+| --- | --- |
+| `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears` and `sites_that_no_keeper_can_reach…` now deploy programs that change every share. | Their old deploys leave the shares alone, so the sites that lack them now count, and nothing would be missing. Each asserts what it did. A new test plays the old deploys, and requires the full count with no fail-safe. |
+| `a_new_plan_that_has_never_heard_a_living_gateway_gives_nothing_looser_than_the_failsafe` now ends in `…_than_the_old_ones_value`. | **The meaning has changed:** such a plan may renew or tighten. It keeps its three values and gains two, on either side of the old plan's. A new test forbids keeping a value that was computed without the gateway. |
+| `mixed_revision` accepts a frame of another plan if the plan above lists its name. | That is the new rule. Every answer on the chain must still be of the write's plan, and `phantom` still compares each value with the reference under that revision. |
+| Three known issues are plain tests. The four seeds beside a deaf gateway are no longer excused in `the_first_seeds_with_rare_faults_pass`. | Each now allows no fail-safe. |
+| The frames of the controller's and the gateway's stubs name their plan. | Every frame does. |

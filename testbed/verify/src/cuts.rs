@@ -45,7 +45,8 @@ pub struct Summary {
     pub taken: Option<(Time, Time)>,
     /// When the first of them becomes older than its program allows.
     pub good_until: Time,
-    /// The least and the greatest plan that any node ran. They are the same unless the cut is mixed.
+    /// The least and the greatest plan that any node ran, but for those whose shares the plan above computes alike. They are the same
+    /// unless the cut is mixed.
     pub plans: [(Revision, PlanName); 2],
 }
 
@@ -209,7 +210,9 @@ impl<'a> Cuts<'a> {
                 children.iter().try_fold(own, |mut all, &child| {
                     let below = self.lanes(child, deeper(depth_left)?)?;
                     below.taken.iter().enumerate().for_each(|(lane, taken)| all.add(lane, *taken));
-                    Ok(Lanes { plans: widest(all.plans, below.plans), ..all })
+                    let (start, choice) = self.find(child, |start| &start.choices)?;
+                    let is_alike = below.plans[0] == below.plans[1] && part.takes_from(start.maker_of(choice));
+                    Ok(Lanes { plans: if is_alike { all.plans } else { widest(all.plans, below.plans) }, ..all })
                 })
             });
             choice.lanes.get_or_init(|| Box::new(lanes));

@@ -5,11 +5,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
+use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision, SharesName};
 use poletop_protocol::report::is_clock;
 use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ages::Ages;
 use crate::cuts::{Gap, Known, Lanes, Origin};
@@ -36,6 +36,16 @@ pub struct Part<'a> {
     pub lease: Duration,
     pub outputs: Vec<Output>,
     pub servings: Vec<Serving>,
+    /// The names of what its frames have, and of what it takes from below.
+    sends: Vec<SharesName>,
+    takes: FxHashSet<SharesName>,
+}
+
+impl Part<'_> {
+    /// Whether its plan computes that part's shares just as that one's own does.
+    pub fn takes_from(&self, below: &Part) -> bool {
+        below.sends.iter().any(|name| self.takes.contains(name))
+    }
 }
 
 /// One answer that a gateway obeyed.
@@ -118,6 +128,10 @@ impl<'a> Start<'a> {
             || parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
     }
 
+    pub fn maker_of(&self, choice: &Choice) -> &Part<'a> {
+        &self.parts[choice.part as usize]
+    }
+
     pub fn open(&self, choice: &Choice) -> Chosen<'_, 'a> {
         let part = &self.parts[choice.part as usize];
         match self.traces.since(choice.offset).next() {
@@ -148,7 +162,22 @@ impl<'a> Start<'a> {
                     let inputs = inputs.into_iter().map(|input| (series(&input), input)).map(|(a, b)| (b, a)).collect();
                     numbers.insert(part, start.parts.len());
                     let (node, lease, servings) = (start.node, ages.lease(revision), Vec::new());
-                    start.parts.push(Part { node, plan, revision, inputs, fresh, lease, outputs, servings });
+                    start.parts.push(Part {
+                        node,
+                        plan,
+                        revision,
+                        inputs,
+                        fresh,
+                        lease,
+                        outputs,
+                        servings,
+                        sends: Vec::new(),
+                        takes: FxHashSet::default(),
+                    });
+                }
+                Trace::Named { part, sends, takes } => {
+                    let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
+                    (part.sends, part.takes) = (sends, takes.into_iter().collect());
                 }
                 Trace::Read { part, choice, .. } | Trace::Chose { part, choice, .. } => {
                     let Some(&part) = numbers.get(&part) else { continue };

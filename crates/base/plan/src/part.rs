@@ -62,6 +62,22 @@ impl Part {
         self.gateways.iter().flat_map(|leaf| leaf.outputs.iter())
     }
 
+    /// All that stays the same from one plan of a tree to the next.
+    pub fn shape(&self) -> (Part, Vec<(Arc<str>, u32)>) {
+        let bare = Part {
+            plan: PlanName::default(),
+            revision: Revision(0),
+            lanes: 0,
+            shares: SharesName::default(),
+            children: self.children.iter().map(|&it| Neighbour { shares: SharesName::default(), ..it }).collect(),
+            gateways: Vec::new(),
+            shapes: Vec::new(),
+            circuit: Arc::default(),
+            ..self.clone()
+        };
+        (bare, self.gateways.iter().map(|leaf| (leaf.name.clone(), leaf.position)).collect())
+    }
+
     /// What it expects from the child or gateway at this place. The children come first.
     pub fn shares_below(&self, place: usize) -> SharesName {
         match place.checked_sub(self.children.len()) {

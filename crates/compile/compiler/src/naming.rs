@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{CellId, Circuit, Field, Leaf, Part, SharesName, SiteId, Step, Template, TreeName};
+use poletop_plan::{CellId, Circuit, Field, Part, SharesName, SiteId, Step, Template, TreeName};
 use rustc_hash::FxHashMap;
 
 use crate::ground::Ground;
@@ -91,13 +91,23 @@ impl Text {
 
 /// It leaves out all that the parts compute. Their `tree` so far tells their scope from any other of the same shape.
 pub fn of_tree(parts: &[Part], root: SiteId) -> TreeName {
-    let shape = |part: &Part| {
-        let mut bare = Part { circuit: Arc::default(), shapes: Vec::new(), gateways: Vec::new(), ..part.clone() };
-        (bare.shares, bare.lanes) = Default::default();
-        bare.children.iter_mut().for_each(|child| child.shares = SharesName::default());
-        hash(&(bare, Vec::from_iter(part.gateways.iter().map(|Leaf { name, position, .. }| (name, position)))))
-    };
-    TreeName(hash(&(root, Vec::from_iter(parts.iter().map(shape)))))
+    TreeName(hash(&(root, Vec::from_iter(parts.iter().map(|part| hash(&part.shape()))))))
+}
+
+/// Whether no frame of the scope is good under another plan, whatever its circuits. A gateway that lacks a plan has not heard what
+/// that does to its timers, and may lack the schedules that were saved before it.
+pub fn is_tied_to_its_plan(parts: &[Arc<Part>]) -> bool {
+    let sends_rows = |part: &Part| part.inputs().any(|input| input.is_scheduled && input.lane <= part.depth);
+    parts.iter().any(|part| {
+        sends_rows(part) || part.inputs().any(|it| it.is_timed) || part.outputs().any(|it| it.atom().is_some())
+    })
+}
+
+/// Mixes this into each of its names of shares. To do so again undoes that.
+pub fn salt(part: &mut Part, salt: u64) {
+    let below =
+        part.children.iter_mut().map(|it| &mut it.shares).chain(part.gateways.iter_mut().map(|it| &mut it.shares));
+    below.chain([&mut part.shares]).for_each(|name| name.0 ^= salt);
 }
 
 /// For [`Part::lanes`]. In a tree of one part, each answer takes all of the others' readings from one view.

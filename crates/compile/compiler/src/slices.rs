@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{Contact, DroppedByGateway, Label, NodeId, Part, PlanName, Revision, SiteId, Slice, TreeName};
+use poletop_plan::{Contact, DroppedByGateway, Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -29,25 +29,32 @@ impl ScopePlan {
         parts.iter_mut().for_each(|part| (part.tree, part.lanes) = names);
         let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, site_list), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
-        let (plan, revision) = name(hash_of_all, options);
         let duty_bytes = parts.iter().flat_map(leaves::duty_bytes).collect();
-        let parts =
-            parts.into_iter().map(|part| Arc::new(Part { plan, revision, tree: TreeName(plan.0), ..part })).collect();
+        let parts = parts.into_iter().map(Arc::new).collect();
         let mut nodes = Vec::from_iter(0..tree.sites.len());
         nodes.sort_by_key(|&node| tree.sites[node]);
-        ScopePlan { hash: hash_of_all, revision, parts, nodes, duty_bytes }
+        let mut plan = ScopePlan { hash: hash_of_all, revision: Revision(0), parts, nodes, duty_bytes };
+        plan.name(options);
+        plan
     }
 
     /// Makes a plan that was kept bear the revision that the lineage gives it. It has another only if the lineage is not
     /// that of the last plan, as when the last was never saved.
     pub fn date(&mut self, options: &Options) {
         if self.revision != since(self.hash, options) {
-            let (plan, revision) = name(self.hash, options);
-            self.parts.iter_mut().for_each(|part| {
-                *part = Arc::new(Part { plan, revision, tree: TreeName(plan.0), ..Part::clone(part) })
-            });
-            self.revision = revision;
+            self.name(options);
         }
+    }
+
+    fn name(&mut self, options: &Options) {
+        let ((plan, revision), is_tied) = (name(self.hash, options), naming::is_tied_to_its_plan(&self.parts));
+        for part in self.parts.iter_mut().map(Arc::make_mut) {
+            if is_tied {
+                naming::salt(part, part.plan.0 ^ plan.0);
+            }
+            (part.plan, part.revision) = (plan, revision);
+        }
+        self.revision = revision;
     }
 }
 

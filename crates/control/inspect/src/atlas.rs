@@ -335,6 +335,7 @@ impl Atlas {
                     is_computing,
                     silent: Vec::new(),
                     refused: Vec::new(),
+                    behind: Vec::new(),
                     is_well,
                 }
             };

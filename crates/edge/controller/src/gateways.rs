@@ -12,7 +12,8 @@ use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt, Remit};
 use poletop_protocol::record::{self, RecordTalk};
-use poletop_protocol::timing::LATE;
+use poletop_protocol::timing::{HANDOVER, LATE, PATIENCE};
+use rustc_hash::FxHashMap;
 
 use crate::Instant;
 use crate::atoms::Atoms;
@@ -87,8 +88,8 @@ pub struct Gateways {
     reminders: BTreeMap<NodeId, (Revision, Instant, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
-    /// See [`Receipt::remit`].
-    remits: BTreeMap<NodeId, Remit>,
+    /// See [`Receipt::remit`]. Each is with the start that gave it, whose frames may raise its revision.
+    remits: BTreeMap<NodeId, (Remit, u64)>,
     records: BTreeMap<NodeId, record::Kept>,
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
@@ -123,7 +124,13 @@ struct Joined {
 
 impl Gateways {
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
-    pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, stock: &Stock, out: &mut Outside) {
+    pub fn announce(
+        &mut self,
+        (old, slice): (Option<&Slice>, &Slice),
+        sealed: &SealedSlice,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
         let before = stock.current().find(|kept| kept.label.site == slice.label.site);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         self.atoms.follow(slice);
@@ -131,17 +138,24 @@ impl Gateways {
             self.note_moves(before, sealed, stock);
         }
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
-            for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
+            let old = old.into_iter().flat_map(Slice::assignments).map(|it| (NodeId::of(&it.gateway), it));
+            let old = BTreeMap::from_iter(old);
+            for (gateway, mut excerpt) in Assignments::of(slice).excerpts(sealed) {
+                if let Some(old) = old.get(&gateway).filter(|_| self.reported.get(&gateway) > Some(&Revision(0))) {
+                    excerpt = excerpt.abridged(old);
+                }
                 let ages = ages(&sealed.label, None, self.joined.get(&gateway), stock, out.now);
                 let narrowed = self.atoms.narrowings(&slice.label, gateway, self.reported.get(&gateway).copied());
                 out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages, narrowed));
             }
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
-        for &gateway in sealed.gateways.iter().chain(before.iter().flat_map(|before| before.gateways.iter())) {
-            let (revision, due, _) =
-                self.reminders.entry(gateway).or_insert((slice.label.revision, at, at + REMINDER_PERIOD));
-            (*revision, *due) = (slice.label.revision.max(*revision), at.min(*due));
+        // One that has left may have done so in a slice that never came here, and have an older assignment than this slice.
+        let former =
+            before.iter().flat_map(|it| it.gateways.iter().map(|gateway| (gateway, Revision(it.label.revision.0 + 1))));
+        for (&gateway, newer) in sealed.gateways.iter().map(|it| (it, slice.label.revision)).chain(former) {
+            let (revision, due, _) = self.reminders.entry(gateway).or_insert((newer, at, at + REMINDER_PERIOD));
+            (*revision, *due) = (newer.max(*revision), at.min(*due));
         }
     }
 
@@ -218,12 +232,29 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
-        self.remits.extend(check_in.remit.map(|remit| (gateway, remit)));
-        let remit = self.remits.get(&gateway).copied();
+        self.remits.extend(check_in.remit.map(|remit| (gateway, (remit, sender.boot))));
+        let remit = self.remits.get(&gateway).map(|&(remit, _)| remit);
         let record = self.records.get(&gateway).map(record::Kept::name).unwrap_or_default();
         let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, remit, record };
         out.links.send(gateway, Message::Receipt(receipt));
         self.deposits.offer(gateway, stock, out);
+    }
+
+    /// Those of the site that are heard, and still lack a plan that they have had time to take. `plans` are as their frames show.
+    pub fn behind(
+        &self,
+        site: SiteId,
+        parts: &Parts,
+        plans: &FxHashMap<NodeId, (Revision, u64)>,
+        out: &Outside,
+    ) -> Vec<NodeId> {
+        let is_behind = |&(gateway, due): &(NodeId, Revision)| {
+            let is_heard = out.links.last_sign_of(gateway).is_some_and(|at| out.now - at < PATIENCE);
+            let (shown, reported) = (plans.get(&gateway).map(|it| &it.0), self.reported.get(&gateway));
+            (shown.is_some() || is_heard) && shown.max(reported).is_some_and(|&has| has < due)
+        };
+        let behind = parts.plans_due_at(site, HANDOVER, out.now).filter(is_behind);
+        Vec::from_iter(BTreeSet::from_iter(behind.map(|(gateway, _)| gateway)))
     }
 
     pub fn advance(&mut self, parts: &Parts, out: &mut Outside) {
@@ -234,7 +265,13 @@ impl Gateways {
                 let reported = self.reported.get(&gateway);
                 // A twin may have carried the frame, and must not be able to hide its own revocation.
                 let is_believed = reported.is_some_and(|it| it.generation() == revision.generation());
-                if reported >= Some(revision) || is_believed && plans.get(&gateway) >= Some(revision) {
+                if reported >= Some(revision) {
+                    return false;
+                }
+                if let Some(&(_, boot)) = plans.get(&gateway).filter(|it| is_believed && it.0 >= *revision) {
+                    if let Some((remit, _)) = self.remits.get_mut(&gateway).filter(|it| it.1 == boot) {
+                        remit.revision = remit.revision.max(*revision);
+                    }
                     return false;
                 }
                 if out.links.heard(gateway).is_none() {

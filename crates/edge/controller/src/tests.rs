@@ -17,6 +17,7 @@ use poletop_protocol::edge::{Dated, Down, Header, Kind, Post, Up};
 use poletop_protocol::host::{Mirror, Mirrored};
 use poletop_protocol::link::{Event, Route, Unsecured};
 use poletop_protocol::message::{Channel, CheckIn, Message, Note, SliceTalk, encode};
+use poletop_protocol::plans::Edition;
 use poletop_protocol::report::{OutputReports, Query, Report};
 use poletop_protocol::timing::{PATIENCE, TICK};
 
@@ -178,7 +179,10 @@ impl Victim {
         let answers =
             self.last_choice.map(|number| Remote { controller: self.controller.out.me, boot: 7, number }.name());
         let empty = Frame::empty(self.peers[place].1.next_number(), self.now);
-        let frame = Arc::new(Frame { answers: answers.into_iter().collect(), ..empty });
+        let part = self.slice.parts.iter().find(|part| part.tree == channel.tree);
+        let edition = part.map(|part| Edition::of(part.plan, part.revision)).unwrap_or_default();
+        let wanted = [edition.revision].into_iter().collect();
+        let frame = Arc::new(Frame { answers: answers.into_iter().collect(), edition, wanted, ..empty });
         self.say(from, Message::Note(Note::new(channel, header, Some(Dated { age_ms: 0, frame }))))
     }
 

@@ -7,10 +7,11 @@ use poletop_plan::{
     Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, TimedAtom,
 };
 use poletop_protocol::message::{Age, Narrowing};
+use poletop_protocol::timing::RETRY;
 
 use crate::authority::Right;
 use crate::leaf::Leaf;
-use crate::{Gateway, rollout};
+use crate::{Gateway, Instant, rollout};
 
 fn outputs_of(assignment: &Assignment) -> impl Iterator<Item = &Output> {
     assignment.duties.iter().flat_map(|duty| duty.outputs.iter())
@@ -125,6 +126,13 @@ impl Gateway {
         }
     }
 
+    /// Whether a newer assignment has had time to come, and has not.
+    pub(crate) fn has_long_been_behind(&mut self) -> bool {
+        let is_behind = self.hosts.is_behind(self.assignment.as_ref());
+        self.behind_since = if is_behind { self.behind_since.min(self.out.now) } else { Instant::NEVER };
+        self.out.has_come(self.behind_since + RETRY)
+    }
+
     /// Until the soonest deadline of those changes that are new here.
     fn time_left(&self, ages: &[(Revision, Age)]) -> Duration {
         let own = self.assignment.as_ref().map(|own| own.revision);
@@ -155,12 +163,11 @@ impl Gateway {
             self.assignment.as_ref().map_or(Revision(assignment.revision.0.saturating_sub(1)), |it| it.revision);
         let was_serving = |device: &_| self.permits.rights.to(device, before, out) == Right::Write;
         self.devices.states.blind_new_timers(assignment.revision, was_serving, out.disk.saved());
-        for leaf in &mut self.leaves {
-            let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));
-            leaf.follow(now, is_current, &assignment);
-        }
+        self.leaves.iter_mut().for_each(|leaf| leaf.follow(&assignment, now));
         for duty in &assignment.duties {
-            if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
+            if let Some(leaf) = self.leaves.iter_mut().find(|leaf| leaf.is_for(duty)) {
+                leaf.add(duty, assignment.revision, deadline, &mut self.devices, out);
+            } else {
                 let mut leaf = Leaf::new(duty.clone(), &assignment, deadline, &mut self.devices, out);
                 if let Some(host) = served_by {
                     leaf.begin_quietly(host);

@@ -232,6 +232,7 @@ impl Computation {
     /// All that the last pass down says of these cells, but for their contents.
     pub(crate) fn frame_about(&self, cells: impl Iterator<Item = CellId> + Clone, basis: &Basis) -> Frame {
         Frame {
+            edition: self.rules.edition,
             partial: self.down.partial.of_cells(cells.clone()),
             premature: self.down.premature.of_cells(cells.clone()),
             strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells)),

@@ -32,13 +32,14 @@ pub use answer::{Basis, Joined, Unusable};
 pub use bands::Wishes;
 use below::{Below, Kind};
 use choice::Choice;
-pub use choice::Offer;
 use circuit::Circuit;
 pub use coverage::Coverage;
 pub use devices::{Commands, Order};
 use partial::Partial;
 use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part, Timing};
+use poletop_protocol::edge::Heard;
 use poletop_protocol::past::MOST_MOMENTS;
+use poletop_protocol::plans::Edition;
 use poletop_protocol::{Frame, Instant, Remote, Trace};
 pub use view::{Sight, View};
 
@@ -60,6 +61,12 @@ pub struct Received {
     pub sender: NodeId,
     pub boot: u64,
     pub frame: Arc<Frame>,
+}
+
+impl From<&Heard> for Received {
+    fn from(heard: &Heard) -> Received {
+        Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() }
+    }
 }
 
 impl Received {
@@ -87,8 +94,10 @@ pub struct Computation {
     view: Option<Arc<View>>,
     /// The views that have been sent up, oldest first.
     choices: VecDeque<Choice>,
-    /// That of the last pass up, sent or not.
+    /// That of the last pass up, until it is sent.
     offered: Option<Choice>,
+    /// Its view, sent or not.
+    chosen: Option<Arc<View>>,
     /// How often a child's frame has come from another sender than in the choice before. It wraps.
     sender_changes: u8,
     up: Direction,
@@ -105,6 +114,7 @@ struct Direction {
 
 /// A controller's part or a gateway's duty, as far as computing it goes.
 struct Rules {
+    edition: Edition,
     depth: Lane,
     timing: Timing,
     circuit: Arc<poletop_plan::Circuit>,
@@ -139,7 +149,10 @@ impl Computation {
             outputs: Vec::new(),
         });
         let below = Below::of_part(&part);
+        let takes = || (0..below.len()).map(|place| part.shares_below(place)).collect();
+        node.trace(|| Trace::Named { part: number, sends: vec![part.shares], takes: takes() });
         let rules = Rules {
+            edition: Edition::of(plan, revision),
             depth,
             timing: part.timing.of_frames(),
             circuit: part.circuit.clone(),
@@ -159,6 +172,7 @@ impl Computation {
         let circuit = circuit.filter(|circuit| circuit.bytes_to_run() <= memory.spare())?;
         let (is_local, has_own_lane) = devices::find_local(duty, &circuit);
         let rules = Rules {
+            edition: Edition::of(duty.plan, duty.revision),
             depth: duty.depth,
             timing: duty.timing.of_frames(),
             reads_rows: devices::find_readers_of_rows(duty, &circuit),
@@ -181,6 +195,7 @@ impl Computation {
             view: None,
             choices: VecDeque::new(),
             offered: None,
+            chosen: None,
             sender_changes: 0,
             up: Direction::default(),
             down: Direction::default(),

@@ -15,7 +15,7 @@ use crate::below::{Below, Kind};
 use crate::{Computation, Coverage, Received, Rules};
 
 /// What the owner of a computation has from those below it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sight {
     /// By place.
     pub frames: Vec<Option<Received>>,
@@ -245,6 +245,8 @@ impl Computation {
     /// Makes the newest view.
     pub fn see(&mut self, sight: Sight, now: Instant) -> &View {
         let view = View::new(sight, self.view.as_deref(), &self.rules, now);
+        // A gateway's choice is its newest view.
+        self.offered.take_if(|_| self.rules.are_a_gateways());
         self.view.insert(Arc::new(view))
     }
 }

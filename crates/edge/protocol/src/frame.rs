@@ -3,12 +3,13 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use poletop_plan::{Lane, Revision, Rows};
+use poletop_plan::{Lane, Revision, Rows, SharesName};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::order::{Proof, Stamps};
 use crate::past::{Past, Since};
+use crate::plans::{Edition, Inner, Revisions};
 use crate::{Instant, Places};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
@@ -16,6 +17,14 @@ use crate::{Instant, Places};
 pub struct Frame {
     /// Rises throughout one start of the sender.
     pub id: u64,
+    /// The plan under which it was made.
+    pub edition: Edition,
+    /// Going up, what it has, for a receiver that may not know that plan. It is left out once the scope has settled on one.
+    pub shares: Option<SharesName>,
+    /// Going up, the plans under which any gateway below wants answers. Going down, those that the scope has a use for.
+    pub wanted: Revisions,
+    /// The same readings under other [plans](crate::plans).
+    pub others: Vec<Inner>,
     /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
     /// so this travels as an age, in the note.
     pub oldest: Instant,
@@ -91,6 +100,10 @@ impl Frame {
     pub fn empty(id: u64, oldest: Instant) -> Frame {
         Frame {
             id,
+            edition: Edition::default(),
+            shares: None,
+            wanted: Revisions::new(),
+            others: Vec::new(),
             oldest,
             held_ms: 0,
             missing: 0,
@@ -150,6 +163,7 @@ impl Frame {
             + self.answers.len()
             + self.proofs.iter().map(|proof| 1 + proof.passed.len()).sum::<usize>()
             + self.past.size()
+            + self.others.iter().map(|it| 1 + it.frame.size()).sum::<usize>()
     }
 
     pub fn proof_of(&self, lane: Lane) -> Option<&Proof> {
@@ -195,6 +209,7 @@ impl Frame {
     pub fn has_stirred_since(&self, old: &Frame) -> bool {
         (&self.stirs, self.lacks_the_living, &self.premature) != (&old.stirs, old.lacks_the_living, &old.premature)
             || self.strays != old.strays
+            || self.has_more_plans_than(old)
             || self.stirs_since(old).any(|stir| stir != Stir::default())
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::write::Source;
-use poletop_plan::{Command, Input, Lane, NodeId, Output, PlanName, ProgramName, Revision};
+use poletop_plan::{Command, Input, Lane, NodeId, Output, PlanName, ProgramName, Revision, SharesName};
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
@@ -26,6 +26,8 @@ pub enum Trace {
         inputs: Vec<Input>,
         outputs: Vec<Output>,
     },
+    /// The names of what that part's frames have, and of what it takes from those below. A frame of another plan counts only by these.
+    Named { part: u64, sends: Vec<SharesName>, takes: Vec<SharesName> },
     /// A gateway's choice: what it took for each input.
     Read { part: u64, choice: u64, readings: Vec<Option<Reading>> },
     /// A controller's choice, which lists those of its children and gateways.

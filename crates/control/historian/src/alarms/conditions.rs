@@ -10,7 +10,7 @@ use poletop_inspect::{Prepared, full_name};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 use poletop_plan::vocabulary::{BUS, VOLTAGE};
-use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART};
+use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN};
 use rayon::prelude::*;
 
 use super::{Phases, Unread};
@@ -25,13 +25,14 @@ const SETTLING_MS: i64 = 20_000;
 /// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
 const MOST_UNASKED: usize = 20;
 /// How the keys of the alarms about the grid begin.
-const OF_THE_GRID: [&[&str]; 14] = [
+const OF_THE_GRID: [&[&str]; 15] = [
     &["controller"],
     &["gateway"],
     &["gateways"],
     &["clock"],
     &["disk"],
     &["part"],
+    &["plan"],
     &["failsafe"],
     &["unwritten"],
     &["ignoring"],
@@ -186,6 +187,7 @@ impl Findings {
         self.of_boards(deployed, &sites.sites, ("clock", DISTRUSTED_CLOCK));
         self.of_boards(deployed, &sites.sites, ("disk", FAILING_DISK));
         self.of_boards(deployed, &sites.sites, ("part", LACKS_A_PART));
+        self.of_boards(deployed, &sites.sites, ("plan", LACKS_ITS_PLAN));
         for site in &sites.sites {
             let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {
@@ -219,10 +221,12 @@ impl Findings {
     /// The gateways that give this reason for a trouble.
     fn of_boards(&mut self, deployed: &Deployed, sites: &[Site], (kind, why): (&str, &str)) {
         deployed.gateways_not_heard(sites).into_iter().for_each(|gateway| self.cannot_see(&[kind, gateway]));
+        // Its hosts have given it time already.
+        let lasting_ms = if why == LACKS_ITS_PLAN { 0 } else { BRIEFLY_MS };
         let troubles = sites.iter().flat_map(|site| &site.troubles).filter(|it| it.why == why);
         for place in troubles.map(|it| deployed.place(&it.table, &it.device)).unique_by(|place| &place.gateway) {
             let message = why.replacen("its gateway", &format!("Gateway {}", place.gateway), 1) + ".";
-            self.add(&[kind, &place.gateway], Priority::High, place.feeder.as_deref(), BRIEFLY_MS, message);
+            self.add(&[kind, &place.gateway], Priority::High, place.feeder.as_deref(), lasting_ms, message);
         }
     }
 

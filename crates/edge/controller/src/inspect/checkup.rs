@@ -11,7 +11,7 @@ use poletop_protocol::message::encode;
 use poletop_protocol::report::{Reading, Report, Source};
 use serde::{Deserialize, Serialize};
 
-use super::{Form, Inspection, Reply, Survey};
+use super::{Form, Inspection, Reply, SiteSurvey, Survey};
 
 /// For each input that declares any, the ranges of its columns.
 pub type InputRanges = Arc<[(Arc<str>, Ranges)]>;
@@ -78,7 +78,8 @@ impl Survey {
     fn vouch_for(&self, slice: &Slice, ranges: &InputRanges) -> Option<(usize, BTreeSet<NodeId>)> {
         let (label, host) = (&slice.label, *slice.label.hosts.first()?);
         let place = self.sites.iter().position(|it| (it.site, it.revision) == (label.site, label.revision))?;
-        if self.sites[place].is_computing == slice.parts.is_empty() || !self.sites[place].refused.is_empty() {
+        let SiteSurvey { is_computing, refused, behind, .. } = &self.sites[place];
+        if *is_computing == slice.parts.is_empty() || !refused.is_empty() || !behind.is_empty() {
             return None;
         }
         let (mut gateways, mut planned) = (BTreeSet::new(), 0);

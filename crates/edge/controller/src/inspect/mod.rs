@@ -201,6 +201,7 @@ impl Controller {
     /// With the gateways to ask. A standby that is not computing a site leaves its gateways alone.
     fn survey_sites(&self) -> (Vec<SiteSurvey>, BTreeSet<NodeId>) {
         let (mut sites, mut gateways) = (Vec::new(), BTreeSet::new());
+        let plans = self.parts.plans_of_gateways();
         for (&site, slice) in &self.slices {
             let is_computing = self.parts.in_use_at(site, self.out.now).next().is_some();
             let current = || self.parts.in_use_at(site, self.out.now).filter(|&(_, is_current)| is_current);
@@ -212,6 +213,11 @@ impl Controller {
                 is_computing,
                 silent,
                 refused,
+                behind: if is_computing {
+                    self.gateways.behind(site, &self.parts, &plans, &self.out)
+                } else {
+                    Vec::new()
+                },
                 is_well: false,
             });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {

@@ -134,6 +134,7 @@ impl Running {
                 up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links))
             }
         };
+        let down = down.min(self.computation.as_ref().map_or(Instant::NEVER, |it| it.kept_back_until()));
         due.up = due.up.min(up.max(self.rest.fully));
         due.down = due.down.min(down.max(self.rest.fully));
         due.bands = self.bands_due.max(self.rest.fully);
@@ -159,7 +160,7 @@ impl Running {
         if now < up.min(down).min(bands) {
             return up.min(down).min(bands);
         }
-        let Some(mut computation) = self.take_computation(out) else { return Instant::NEVER };
+        let mut computation = self.computation.take().unwrap_or_default();
         self.look(&mut computation, out);
         if now >= up {
             self.up = Pass::of(gist, gist.above, now);

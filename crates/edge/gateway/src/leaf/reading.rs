@@ -25,6 +25,7 @@ use crate::{Instant, Trace};
 const RECALLED_FOR: Duration = Duration::from_secs(8);
 
 pub struct Reader {
+    inputs: Arc<[Input]>,
     /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
     shelf_lives: Vec<ShelfLife>,
@@ -43,6 +44,7 @@ pub struct Reader {
 impl Reader {
     pub fn new(duty: &Duty) -> Reader {
         Reader {
+            inputs: duty.inputs.clone(),
             sensors: vec![None; duty.inputs.len()],
             shelf_lives: duty.inputs.iter().map(|input| ShelfLife::of(input, duty.timing)).collect(),
             last: None,
@@ -52,6 +54,26 @@ impl Reader {
             expires: None,
             drift: Drift::default(),
         }
+    }
+
+    /// Its counts go on from those of an older plan's. If that has the same inputs, its last frame stands until the next, which is due.
+    pub fn go_on_from(&mut self, older: &Reader, duty: &Duty) {
+        let Some(last) = &older.last else { return };
+        let mut stirs = last.stirs.clone();
+        stirs.resize(lanes_of(duty), Stir::default());
+        let is_alike = older.inputs == duty.inputs;
+        let rows = if is_alike { last.rows.clone() } else { Rows::default() };
+        self.last = Some(Arc::new(Frame { stirs, rows, ..Frame::clone(last) }));
+        if is_alike {
+            self.taken.clone_from(&older.taken);
+        }
+    }
+
+    /// Whether any reading of the last frame is a timer's.
+    pub fn shows_a_timer(&self, charge: &Charge) -> bool {
+        let timers = || charge.duty.outputs.iter().filter(|it| it.atom().is_some());
+        let is_a_timer = |input: &Input| timers().any(|it| (&it.device, &it.name) == (&input.device, &input.name));
+        self.inputs.iter().zip(&self.taken).any(|(input, taken)| taken.is_some() && is_a_timer(input))
     }
 
     pub fn last(&self) -> Option<&Arc<Frame>> {
@@ -109,8 +131,7 @@ impl Reader {
         let oldest = times().map(|(taken, life)| life.date(taken, now)).fold(now, Instant::min);
         let held = oldest - times().map(|(taken, _)| taken).fold(now, Instant::min);
 
-        let lanes = charge.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
-        let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes]);
+        let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes_of(&charge.duty)]);
         if let Some(last) = &self.last {
             stirs.clone_from(&last.stirs);
             let drifted = if charge.has_rare_answers() { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
@@ -176,6 +197,10 @@ impl Reader {
         let last_lane = inputs.iter().filter(|input| input.is_timed).map(|input| input.lane).max();
         last_lane.map_or(Past::Untimed, |last| Past::Choices((0..=last).map(of_lane).collect()))
     }
+}
+
+fn lanes_of(duty: &Duty) -> usize {
+    duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0)
 }
 
 fn editions(devices: &Devices) -> (u64, u64) {

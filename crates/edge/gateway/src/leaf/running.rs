@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use poletop_part::{Computation, Received, Sight, Unusable};
+use poletop_part::{Computation, Node, Received, Sight, Unusable, View};
 use poletop_plan::{Band, NodeId, OutputKind};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Rhythm;
@@ -52,7 +52,7 @@ enum Stirred {
 }
 
 /// Whether an answer is fit to be held.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Served {
     Taken,
     /// It is to a choice that this start of the gateway has not made, or could take an output back.
@@ -104,8 +104,18 @@ impl Running {
         self.served = None;
     }
 
-    /// Takes the newest readings, and gives the frame to offer the site. Call [`Running::note_sent`] if that is sent.
-    pub fn read(&mut self, charge: &Charge, devices: &Devices, out: &mut Outside) -> Arc<Frame> {
+    /// Goes on from the counts of an older plan, and from its readings too if that `sends_the_same`.
+    pub fn go_on_from(&mut self, older: &Running, charge: &Charge, sends_the_same: bool) {
+        self.reader.go_on_from(&older.reader, &charge.duty);
+        (self.news_budget, self.moves_budget) = (older.news_budget, older.moves_budget);
+        if sends_the_same {
+            self.computation.go_on_from(&older.computation);
+            self.bands.clone_from(&older.bands);
+        }
+    }
+
+    /// Takes the newest readings.
+    pub fn read(&mut self, charge: &Charge, devices: &Devices, out: &mut Outside) {
         let last = self.reader.last().cloned();
         let frame = self.reader.read(charge, &self.bands, devices, out);
         // Readings that a local output is waiting for count like any that have moved.
@@ -129,15 +139,24 @@ impl Running {
         }
         let frames = vec![Some(Received { sender: self.me, boot: out.links.boot(), frame })];
         self.computation.see(Sight { frames, ..Sight::default() }, out.now);
-        self.computation.choose(out).expect("a gateway has a parent, and now a view").frame
     }
 
-    /// The last frame that was offered has been sent, so it may be answered.
-    pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) {
-        if let Some((choice, _)) = self.computation.keep_choice(out) {
-            self.reader.record(charge, choice, None, out);
-            self.reader.note_sent(charge);
-        }
+    /// The frame to offer the site. Call [`Running::note_sent`] if that is sent.
+    pub fn choose(&mut self, out: &mut Outside) -> Frame {
+        self.computation.choose(out).expect("a gateway has a parent, and has read")
+    }
+
+    /// The last frame that was offered has been sent, so it may be answered. The first time, this gives its id and its view.
+    pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) -> Option<(u64, Arc<View>)> {
+        let (id, view) = self.computation.keep_choice(out)?;
+        self.reader.record(charge, id, None, out);
+        self.reader.note_sent(charge);
+        Some((id, view))
+    }
+
+    /// Another plan has sent that for this one too.
+    pub fn remember(&mut self, (id, view): &(u64, Arc<View>), out: &Outside) {
+        self.computation.remember(out.name_of(*id), view.clone(), out.now);
     }
 
     /// Deals the room that the site has `allowed` the last frame out to the readings. If that was due, gives the bands that the site
@@ -221,6 +240,7 @@ impl Running {
             cut,
             route: Route {
                 plan: charge.duty.revision,
+                way: (charge.duty.tree, charge.duty.lanes),
                 proofs: if parent.is_some() { &frame.proofs } else { &[] },
                 answer: frame,
                 came: answer.came,

@@ -80,6 +80,7 @@ fn offer(
         distrusted: None,
         grant,
         route: Route {
+            way: (poletop_plan::TreeName(revision.0), 0),
             plan: revision,
             answer: &answer,
             came,

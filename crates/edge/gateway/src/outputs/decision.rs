@@ -16,7 +16,7 @@ use super::{Outputs, Port, PortId, Right};
 use crate::grant::Grant;
 use crate::trail::{Route, Step};
 use crate::whole::Tightness;
-use crate::{Instant, Source};
+use crate::{Instant, Source, Write};
 
 /// An output with no lease is not given one so short that it would lapse before the next answer.
 const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
@@ -136,7 +136,8 @@ impl Port {
         let (Some(take), Some(failsafe), &Command::Set(value)) = (kind.take(), failsafe, command) else {
             return Tightness::Looser;
         };
-        if take.prefers(self.claim.as_ref().map_or(failsafe, |claim| claim.value_at(now)), value) {
+        let claimed = self.claim.as_ref().map_or(failsafe, |claim| claim.value_at(now));
+        if take.prefers(self.value_under_an_older_plan(revision, now).unwrap_or(claimed), value) {
             Tightness::Looser
         } else if take.prefers(value, failsafe) {
             Tightness::WithinItsFailsafe
@@ -149,6 +150,15 @@ impl Port {
     pub fn is_tighter_than_its_failsafe(&self, (revision, kind): (Revision, &OutputKind), value: Number) -> bool {
         let failsafe = self.scheduled.failsafe(revision, kind.failsafe());
         failsafe.is_some_and(|failsafe| kind.take().is_none_or(|take| take.prefers(value, failsafe)))
+    }
+
+    /// What a plan before this one has computed, while that is still leased. A deadline ends its claim just before the next is made.
+    pub fn value_under_an_older_plan(&self, revision: Revision, now: Instant) -> Option<Number> {
+        let is_leased = |it: &Write| it.source == Source::Rule && it.lease.is_some_and(|lease| now < lease.expires);
+        match self.obeyed.as_ref().filter(|it| it.revision < revision && self.last().is_some_and(is_leased))?.command {
+            Command::Set(value) => Some(value),
+            _ => None,
+        }
     }
 
     /// Whether the answer lacks more gateways than the one in force.
@@ -185,14 +195,15 @@ impl Port {
     /// command lacks their readings it waits even beyond that, since they may only be on another plan.
     fn stays_with_an_older_plan(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let Offer { grant, deadline, .. } = *offer;
-        if offer.is_being_delivered && self.basis.revision < grant.revision && now < deadline {
+        let last_call = deadline - LAST_CALL;
+        let is_early = now < if offer.distrusted.is_some() { deadline } else { last_call };
+        if offer.is_being_delivered && self.basis.revision < grant.revision && is_early {
             return Some(Wait::because(Reason::PlanBeingDelivered));
         }
         if self.floor == grant.revision || !self.is_short(&grant) {
             return None;
         }
         // But just before the deadline, one more write of the old plan would leave the new no time to show younger readings.
-        let last_call = deadline - LAST_CALL;
         let is_its_last_lease = offer.is_whole && (last_call..self.served_until()).contains(&now);
         let until = if offer.is_partial && !is_its_last_lease { Instant::NEVER } else { self.last_moment() };
         let wait = Wait::until(until, Reason::FullerPlan, now)?;

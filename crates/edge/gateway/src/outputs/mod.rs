@@ -128,6 +128,8 @@ pub struct Basis {
     pub revision: Revision,
     /// How many gateways it lacked.
     pub missing: u32,
+    /// The same of the last that was [whole](crate::whole), or 0 if the output could depend on none of them.
+    pub missing_when_whole: u32,
     pub expires: Instant,
     timing: Timing,
 }
@@ -294,7 +296,13 @@ impl OfDevice for Port {
 
 impl Port {
     fn new(device: DeviceName, name: Arc<str>, number: u64, added: Instant) -> Port {
-        let basis = Basis { revision: Revision(0), missing: 0, expires: added + PATIENCE, timing: Timing::USUAL };
+        let basis = Basis {
+            revision: Revision(0),
+            missing: 0,
+            missing_when_whole: 0,
+            expires: added + PATIENCE,
+            timing: Timing::USUAL,
+        };
         Port {
             writer: Writer::new(device.clone(), name.clone(), number),
             device,

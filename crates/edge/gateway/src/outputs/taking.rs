@@ -131,8 +131,15 @@ impl Port {
         self.writer.lapse_if_due(out);
         self.returning.note_taken(standing, grant, out.now);
         (self.has_had_an_answer, self.shares_rows, self.floor) = (true, grant.shares_rows, grant.revision);
-        self.basis =
-            Basis { revision: grant.revision, missing: grant.missing, expires: grant.expires, timing: grant.timing };
+        let lacked = if offer.is_partial { grant.missing } else { 0 };
+        let missing_when_whole = if offer.is_whole { lacked } else { self.basis.missing_when_whole };
+        self.basis = Basis {
+            revision: grant.revision,
+            missing: grant.missing,
+            missing_when_whole,
+            expires: grant.expires,
+            timing: grant.timing,
+        };
         self.waiting_since = None;
         // The answer in force is offered again after each that is refused, and must not hide why that was.
         self.held_back.take_if(|(held, until)| {

@@ -9,12 +9,13 @@ use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{Command, Contact, NodeId, Timing, TreeName};
+use poletop_plan::{Command, Contact, NodeId, PlanName, Revision, Timing, TreeName};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::order::{Digest, Proof, Stamps, Waypoint};
 use poletop_protocol::past::Since;
+use poletop_protocol::plans::Edition;
 use poletop_protocol::timing::{REMEMBERED, TICK};
 use poletop_protocol::{Frame, Remote};
 
@@ -365,6 +366,10 @@ impl Rig {
         let digest = (missing == 0).then(|| Digest::of_a_place(at));
         let frame = Frame {
             id: number,
+            edition: Edition::of(PlanName(plan), Revision(plan)),
+            shares: None,
+            wanted: [Revision(plan)].into_iter().collect(),
+            others: Vec::new(),
             oldest: self.now,
             held_ms: 0,
             missing,

@@ -39,10 +39,8 @@ impl Note {
 
     /// Names travel as their distance from the receiver's first, so that those of its own choices are short. 0 is no name.
     pub(crate) fn shift_names(&mut self, by: u64) {
-        if let Some(Dated { frame, .. }) = self.frame.as_mut().filter(|it| !it.frame.answers.is_empty()) {
-            for name in Arc::make_mut(frame).answers.iter_mut().filter(|name| **name != 0) {
-                *name = name.wrapping_add(by);
-            }
+        if let Some(Dated { frame, .. }) = &mut self.frame {
+            shift_names(frame, by);
         }
     }
 
@@ -52,6 +50,14 @@ impl Note {
 
     pub fn is_up(&self) -> bool {
         matches!(self.header, Header::Up(_))
+    }
+}
+
+fn shift_names(frame: &mut Arc<Frame>, by: u64) {
+    if frame.all().any(|it| !it.answers.is_empty()) {
+        let Frame { answers, others, .. } = Arc::make_mut(frame);
+        answers.iter_mut().filter(|name| **name != 0).for_each(|name| *name = name.wrapping_add(by));
+        others.iter_mut().for_each(|inner| shift_names(&mut inner.frame, by));
     }
 }
 
@@ -123,7 +129,7 @@ impl Dated {
     /// Dates it on the receiver's clock. The sender's may run a little slow.
     pub fn arrive(self, sender: Sender) -> Arc<Frame> {
         let mut frame = self.frame;
-        Arc::make_mut(&mut frame).oldest = sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001);
+        Arc::make_mut(&mut frame).date(sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001));
         frame
     }
 }

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::{Channel, Dated, Down, Header, Note, Up};
 use crate::order::Proof;
+use crate::plans::{Edition, Inner, MOST_PLANS, Revisions};
 use crate::{Frame, Instant};
 
 type Bytes = SmallVec<[u8; 96]>;
@@ -147,6 +148,7 @@ fn read_proofs(mut bytes: &[u8]) -> Option<SmallVec<[Proof; 1]>> {
 fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mut Bytes) {
     let mut writer = Writer::default();
     writer.always(&(age_ms, frame.id));
+    writer.field(&frame.edition);
     writer.field(&frame.news);
     writer.field(&frame.moves.to_le_bytes());
     writer.option(frame.made.as_ref());
@@ -170,14 +172,28 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.flag(frame.shares_rows);
     writer.field(&frame.strays);
     writer.field(&frame.held_ms);
+    writer.option(frame.shares.as_ref());
+    writer.option(Some(&frame.wanted).filter(|wanted| wanted[..] != usually_wanted(frame.edition)[..]));
+    let inner = |Inner { younger_ms, frame }: &Inner| {
+        let mut bytes = Bytes::new();
+        write_frame(&Dated { age_ms: 0, frame: frame.clone() }, later, &mut bytes);
+        (*younger_ms, bytes)
+    };
+    writer.field(&Vec::from_iter(frame.others.iter().map(inner)));
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
 
-fn read_frame(bytes: &[u8]) -> Option<Dated> {
+fn usually_wanted(edition: Edition) -> Revisions {
+    Revisions::from_iter((edition != Edition::default()).then_some(edition.revision))
+}
+
+/// There is `room` for so many inside it.
+fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
     let mut reader = Reader::new(bytes)?;
     let (age_ms, id) = reader.always()?;
     let mut frame = Frame {
+        edition: reader.field()?,
         news: reader.field()?,
         moves: u16::from_le_bytes(reader.field()?),
         made: reader.option()?,
@@ -200,6 +216,12 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
     frame.shares_rows = reader.flag();
     frame.strays = reader.field()?;
     frame.held_ms = reader.field()?;
+    frame.shares = reader.option()?;
+    frame.wanted = reader.option()?.unwrap_or_else(|| usually_wanted(frame.edition));
+    let others: Vec<(i32, Vec<u8>)> = reader.field()?;
+    (others.len() <= room && frame.wanted.len() <= MOST_PLANS).then_some(())?;
+    let inner = |(younger_ms, bytes): (i32, Vec<u8>)| Some(Inner { younger_ms, frame: read_frame(&bytes, 0)?.frame });
+    frame.others = others.into_iter().map(inner).collect::<Option<_>>()?;
     frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -253,7 +275,7 @@ fn read_note(bytes: &[u8]) -> Option<Note> {
         awaits_ms: reader.option()?,
         frame: match reader.skip_later().map(|()| reader.bytes)? {
             [] => None,
-            rest => Some(read_frame(rest)?),
+            rest => Some(read_frame(rest, MOST_PLANS)?),
         },
     })
 }
@@ -308,7 +330,8 @@ impl Serialize for Dated {
 
 impl<'de> Deserialize<'de> for Dated {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Dated, D::Error> {
-        read_frame(Deserialize::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("damaged frame"))
+        read_frame(Deserialize::deserialize(deserializer)?, MOST_PLANS)
+            .ok_or_else(|| de::Error::custom("damaged frame"))
     }
 }
 
@@ -344,6 +367,10 @@ mod tests {
         let at = |route, id| Waypoint { route, id };
         let frame = Frame {
             id: 1,
+            edition: Edition::of(poletop_plan::PlanName(26), poletop_plan::Revision(27)),
+            shares: Some(poletop_plan::SharesName(28)),
+            wanted: [29, 30].map(poletop_plan::Revision).into(),
+            others: vec![Inner { younger_ms: -31, frame: note.frame.clone().unwrap().frame }],
             oldest: Instant::LONG_AGO,
             held_ms: 29,
             missing: 3,
