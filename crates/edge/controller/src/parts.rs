@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, Part, Revision, SiteId, Slice, TreeName};
+use poletop_plan::{NodeId, Part, PlanName, Revision, SiteId, Slice, TreeName};
 use poletop_protocol::edge::{Dated, Header, Kind, Up};
 use poletop_protocol::host::Mirror;
 use poletop_protocol::link::{Expected, Sender};
@@ -379,6 +379,16 @@ impl Parts {
             out.counters.forged += 1;
         }
         self.stirred.push(key);
+    }
+
+    /// An operator wants an answer of this plan that can be followed back.
+    pub fn renew_early(&mut self, plan: PlanName, now: Instant) {
+        for (&key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.plans.iter().any(|it| it.part.plan == plan)) {
+            if let Some(running) = &mut slot.running {
+                running.renew_early(now);
+                self.stirred.push(key);
+            }
+        }
     }
 
     /// A session with this controller has just begun.

@@ -136,6 +136,7 @@ impl FieldGateway {
             self.read_back,
         );
         gateway.set_write_only(move |_, _| !read_back);
+        gateway.presume_own_timers();
         if let Some(kind) = self.wrong_bands {
             gateway.distort_bands(crate::wrong_bands::distortion(kind));
         }

@@ -186,6 +186,9 @@ impl Controller {
     fn recall(&mut self, plan: PlanName, wanted: Vec<Remote>) -> Vec<u8> {
         let out = &mut self.out;
         out.capture.start(out.now, plan);
+        if wanted.is_empty() {
+            self.parts.renew_early(plan, out.now);
+        }
         let paid_up = self.inquiries.recalled_until.map_or(out.now, |until| until.max(out.now));
         if wanted.is_empty() || paid_up - out.now > RECALLED_BURST {
             return Reply::Recalled(Vec::new()).pack();

@@ -293,7 +293,7 @@ impl Leaf {
     }
 
     fn ask_for_what_is_awaited(&mut self, outputs: &Outputs, out: &mut Outside) {
-        if let Some(after) = outputs.rows_awaited().filter(|_| self.newest().charge.has_rare_answers()) {
+        if let Some(after) = outputs.awaited().filter(|_| self.newest().charge.has_rare_answers()) {
             self.edge.await_readings(after, &out.links);
         }
         if let Some(doubt) = self.doubt.as_mut().filter(|doubt| out.has_come(doubt.hosts_from)) {

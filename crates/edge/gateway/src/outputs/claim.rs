@@ -81,7 +81,7 @@ pub fn setting(claims: &[Claim], (take, allowed): (Option<Take>, Allowed), now: 
     Some(Setting {
         value: allowed.bound(won.value_at(now)),
         source: if is_computed { Source::Rule } else { Source::Failsafe },
-        lease: Lease { failsafe: allowed.bound(reverts_to), expires: expires.unwrap_or(now + PATIENCE) },
+        lease: Lease::new(allowed.bound(reverts_to), expires.unwrap_or(now + PATIENCE)),
         revision: claims.iter().map(|claim| claim.revision).fold(won.revision, Revision::max),
         host: won.host.clone(),
     })

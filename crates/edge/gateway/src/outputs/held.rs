@@ -220,7 +220,13 @@ impl Held {
         writer: &mut Writer,
         out: &mut Outside,
     ) {
-        let hold = Hold { asked_until: grant.expires, may_be_in_force, earlier, number: given.number };
+        let hold = Hold {
+            asked_until: grant.expires,
+            lease: grant.timing.lease(),
+            may_be_in_force,
+            earlier,
+            number: given.number,
+        };
         let write =
             writer.numbered((given.value, Source::Rule), (grant.revision, grant.host.clone()), Term::Hold(hold));
         self.written = Some((write.version, given));
@@ -232,7 +238,13 @@ impl Held {
     /// the driver again, with no lease. Returns false if there was none to cancel.
     fn cancel_lease(&mut self, grant: &Grant, writer: &mut Writer, out: &mut Outside) -> bool {
         let Some(last) = writer.last.as_mut().filter(|last| last.deadline().is_some()) else { return false };
-        let hold = Hold { asked_until: grant.expires, may_be_in_force: true, earlier: None, number: None };
+        let hold = Hold {
+            asked_until: grant.expires,
+            lease: grant.timing.lease(),
+            may_be_in_force: true,
+            earlier: None,
+            number: None,
+        };
         (last.lease, last.hold) = (None, Some(hold));
         let given = Given::of(last.value, None);
         (self.last, self.written) = (Last::Standing(given, None), Some((last.version, given)));

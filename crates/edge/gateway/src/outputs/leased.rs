@@ -109,7 +109,11 @@ impl Port {
         let moved_to = self.moved_to.take();
         let Some((revision, failsafe)) = self.failsafe_due() else { return self.leave_alone(out) };
         let bounded = self.bounding.allowed.bound(failsafe);
-        match self.right {
+        let right = match self.right {
+            Right::Failsafe | Right::Write if self.keeps_its_bequest(out) => Right::IfVacant,
+            right => right,
+        };
+        match right {
             _ if self.awaits_its_rows(out) => {}
             Right::Failsafe => self.fail_safe_unnumbered(revision, failsafe, out),
             // No write under that revision can be numbered any more.

@@ -32,6 +32,7 @@ impl Outputs {
                 None => port.writer.owed = port.assigned_failsafe(),
             }
         }
+        self.ports.each(|port| port.note_bequest(out.now));
         for Owed { device, name, revision, failsafe } in out.disk.saved().owed.iter().cloned() {
             let port = self.find_or_add(
                 &Output { device, name, kind: OutputKind::leased(failsafe), awaits_reports: false },

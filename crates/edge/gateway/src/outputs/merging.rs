@@ -174,6 +174,10 @@ impl Port {
         let change = match last.filter(|last| is_in_force(last)) {
             None => Change::Write(Setting { revision: self.floor, ..setting }),
             Some(last) if last.source == Source::Lapse || claims.iter().all(|it| it.expires <= time) => Change::None,
+            // A program with a shorter lease has begun to claim it.
+            Some(last) if last.expires() > Some(setting.lease.expires) => {
+                return self.writer.move_the_end(setting.lease.expires, out);
+            }
             Some(_) => Change::Renew(setting.lease.expires),
         };
         self.change(change, out);

@@ -7,6 +7,7 @@
 //! an effect. `taking` carries that out, by way of `leased` or `held`, and `writer` numbers the writes. Where programs
 //! share an output, each does all that by itself as one of its `claimants`, and `merging` writes what they come to.
 
+mod bequests;
 mod bounding;
 mod claim;
 mod claimants;
@@ -65,6 +66,8 @@ pub struct Outputs {
     pub clearance: Clearance,
     /// When a permit last brought any devices or states.
     handed_over: Option<Instant>,
+    /// When the gateway was asked to stop, while it wants its leases renewed first.
+    leaving: Option<Instant>,
 }
 
 /// One output of one device, or one state.
@@ -79,6 +82,8 @@ pub struct Port {
     pub right: Right,
     /// The revision and the fail-safe of a lease that this start has ended, while the driver waits for its device, which has left the grid.
     undelivered: Option<(Revision, Number)>,
+    /// The plan of a long lease that the last start may have left running, and when that will have ended.
+    bequest: Option<(Revision, Instant)>,
     /// Whether it has taken an answer since the device last came to this gateway.
     has_had_an_answer: bool,
     returning: Returning,
@@ -150,9 +155,10 @@ impl Outputs {
         &self.ports
     }
 
-    /// Some output may be waiting for an answer that rests on the schedules' rows as they have been since then.
-    pub fn rows_awaited(&self) -> Option<Instant> {
-        self.saves.earliest_first_reading.filter(|&it| it < Instant::NEVER).max(self.clearance.awaited)
+    /// An answer is wanted whose readings are from after this: to rest on the schedules' present rows, or to be left running.
+    pub fn awaited(&self) -> Option<Instant> {
+        let own_rows = self.saves.earliest_first_reading.filter(|&it| it < Instant::NEVER);
+        own_rows.max(self.clearance.awaited).max(self.leaving)
     }
 
     pub fn reach(&mut self, port: PortId) -> &mut Reach {
@@ -259,9 +265,12 @@ impl Outputs {
         });
     }
 
-    /// Ends every lease now. An output that this start has yet to write may have a setpoint of the last one's.
+    /// Ends every lease now, but for the [`bequests`]. An output that this start has yet to write may have a setpoint of the last one's.
     pub fn stop(&mut self, out: &mut Outside) {
         for port in &mut self.ports {
+            if port.may_be_left(out) || port.keeps_its_bequest(out) {
+                continue;
+            }
             for claimant in &mut port.claimants {
                 claimant.port.writer.end_lease(out);
                 claimant.hand_in(out);
@@ -311,6 +320,7 @@ impl Port {
             right: Right::NotYet,
             dropping: None,
             undelivered: None,
+            bequest: None,
             has_had_an_answer: false,
             returning: Returning::new(basis.expires),
             shares_rows: false,

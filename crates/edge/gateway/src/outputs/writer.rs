@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::permit::VERSIONS_IN_A_PERMIT;
-use poletop_plan::{DeviceName, NodeId, Revision};
+use poletop_plan::{DeviceName, NodeId, Revision, Timing};
 
 use super::Grant;
 use crate::outside::Outside;
@@ -27,6 +27,8 @@ pub struct Writer {
     pub is_left_alone: bool,
     /// The revision and the fail-safe of a lease that an earlier start may have left in force.
     pub owed: Option<(Revision, Number)>,
+    /// That with the longest lease, of the plans that have had the output in this start.
+    pub slowest: Timing,
     /// For one program of an output that merges their claims: its writes since the last merge. The driver is told nothing of it.
     pub unmerged: Option<Vec<Write>>,
 }
@@ -50,17 +52,19 @@ impl Writer {
             if_vacant: None,
             is_left_alone: false,
             owed: None,
+            slowest: Timing::USUAL,
             unmerged: None,
         }
     }
 
     /// The next write, with its version.
     pub fn numbered(&mut self, (value, source): (Number, Source), whose: (Revision, Arc<str>), term: Term) -> Write {
+        let may_be_in_force = self.last.is_none() && self.slowest.is_long();
         self.version = self.version.max(self.number * VERSIONS_IN_A_PERMIT) + 1;
         self.backers.clear();
         let (device, output, version, (revision, host)) = (self.device.clone(), self.name.clone(), self.version, whose);
         let (lease, hold) = match term {
-            Term::Lease(lease) => (Some(lease), None),
+            Term::Lease(lease) => (Some(Lease { longest: self.slowest.lease(), may_be_in_force, ..lease }), None),
             Term::Hold(hold) => (None, Some(hold)),
         };
         Write { device, output, value, source, revision, version, host, lease, hold }
@@ -68,7 +72,7 @@ impl Writer {
 
     pub fn unnumbered(&self, revision: Revision, failsafe: Number, out: &Outside) -> Write {
         let (device, output, host) = (self.device.clone(), self.name.clone(), out.name.clone());
-        let (value, lease) = (failsafe, Some(Lease { failsafe, expires: out.now }));
+        let (value, lease) = (failsafe, Some(Lease::new(failsafe, out.now)));
         Write { device, output, value, source: Source::Lapse, revision, version: 0, host, lease, hold: None }
     }
 

@@ -12,7 +12,7 @@ use crate::outside::Outside;
 use crate::{Instant, Saved};
 
 /// Nothing is written for this long after a start. By then the last start's requests to equipment have arrived, and any
-/// usual lease of its has ended. A longer one is [resumed](crate::Action::Resume).
+/// usual lease of its has ended. A longer one [may still be in force](crate::Lease::may_be_in_force).
 pub const SILENCE: Duration = Duration::from_secs(2);
 
 const _: () = assert!(SILENCE.as_millis() >= poletop_plan::Timing::USUAL.lease().as_millis());

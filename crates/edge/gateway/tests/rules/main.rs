@@ -10,6 +10,7 @@ mod holds;
 mod host;
 mod layers;
 mod leases;
+mod long_leases;
 mod moves;
 mod overload;
 mod overrides;

@@ -56,6 +56,11 @@ impl Awaiting {
         (held < self.ours && self.is_standing(now)).then_some(self.told)
     }
 
+    /// The latest time that either end has asked for.
+    pub fn latest(&self) -> Instant {
+        self.ours.max(self.theirs)
+    }
+
     /// Whether our last request still counts.
     pub fn is_standing(&self, now: Instant) -> bool {
         now - self.ours < PATIENCE

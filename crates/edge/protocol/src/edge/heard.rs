@@ -104,6 +104,12 @@ impl Heard {
         new.came - self.came < SOONEST && !is_much_younger && !new.has_more_than(self)
     }
 
+    /// The time for [`Heard::yields_to`]. Under a long lease a frame is late sooner, if it is much older both than the other and than what is `awaited`.
+    /// Its maker has then yet to give up a gateway that holds some output up.
+    pub fn late_beside(&self, other: &Heard, late: Instant, awaited: Instant) -> Instant {
+        late.max(awaited.min(self.frame.oldest.max(other.frame.oldest)) - PATIENCE)
+    }
+
     /// Whether it has more news, or more gateways.
     pub(super) fn has_more_than(&self, held: &Heard) -> bool {
         self.frame.news > held.frame.news || self.frame.fullness_beside(&held.frame).is_gt()

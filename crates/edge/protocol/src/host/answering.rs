@@ -98,10 +98,23 @@ impl Host {
         }
         // The same time seems a little later in some notes than in others, and those must be served too.
         let after = after + TICK / 20;
+        if self.rhythm.timing.is_long() {
+            self.hurry(after, now);
+        }
         self.awaits = after;
         for caller in &mut self.callers {
             if let Some(held) = self.table.held(caller.place).filter(|_| caller.has_chosen_us(now)) {
                 caller.await_readings(after, &held.frame);
+            }
+        }
+        self.arm(0..self.callers.len(), now);
+    }
+
+    /// Asks its own gateways for new frames, and gives none up the sooner for that.
+    pub fn renew_gateways(&mut self, now: Instant) {
+        for caller in self.callers.iter_mut().filter(|it| self.places[it.place].is_gateway && it.has_chosen_us(now)) {
+            if let Some(held) = self.table.held(caller.place) {
+                caller.await_readings(now, &held.frame);
             }
         }
         self.arm(0..self.callers.len(), now);

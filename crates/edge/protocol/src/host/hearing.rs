@@ -127,7 +127,8 @@ impl Host {
         }
         self.expire(now);
         self.table.wait_if_empty(now);
-        let is_kept = self.table.merge(place, Arrival { heard, carrier, favour, late }, &self.rhythm, now);
+        let is_kept =
+            self.table.merge(place, Arrival { heard, carrier, favour, late, awaited: self.awaits }, &self.rhythm, now);
         if is_kept {
             self.places[place].life = Life::NONE;
         }

@@ -148,6 +148,8 @@ pub struct Host {
     awaited: Instant,
     /// Its children have been asked for readings from after this.
     awaits: Instant,
+    /// Under a long lease: the first such time of a run that some child has not met.
+    awaits_since: Instant,
 }
 
 impl Host {
@@ -208,6 +210,7 @@ impl Host {
             called_until: Instant::LONG_AGO,
             awaited: Instant::LONG_AGO,
             awaits: Instant::LONG_AGO,
+            awaits_since: Instant::LONG_AGO,
         };
         host.set_hosts(family, post);
         // A gateway sends by itself as soon as it has the plan, and none could be given up the sooner for an earlier call.

@@ -61,6 +61,8 @@ pub struct Arrival {
     pub favour: Favour,
     /// A frame of its child is late at this age.
     pub late: Duration,
+    /// The children have been asked for readings from after this.
+    pub awaited: Instant,
 }
 
 impl Row {
@@ -77,7 +79,8 @@ impl AsRef<Heard> for Arrival {
 
 impl Arrival {
     fn beats(&self, held: &Heard, carrier: Option<NodeId>, now: Instant) -> bool {
-        let beats = |favour| held.yields_to(&self.heard, favour, now - self.late);
+        let late = held.late_beside(&self.heard, now - self.late, self.awaited);
+        let beats = |favour| held.yields_to(&self.heard, favour, late);
         beats(self.favour) || carrier.is_some() && self.carrier.is_none() && beats(Favour::FirstHand)
     }
 }

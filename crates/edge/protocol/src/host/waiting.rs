@@ -74,6 +74,18 @@ impl Host {
         }
     }
 
+    /// Readings from after this have been asked for, and the next beat may be far off. Each child's frame is then due.
+    pub(super) fn hurry(&mut self, after: Instant, now: Instant) {
+        if self.table.gist(now).oldest >= self.awaits_since || after - self.awaits > 2 * PATIENCE {
+            self.awaits_since = after;
+        }
+        for (place, held) in self.places.iter_mut().zip(self.table.frames()) {
+            if let Some(held) = held.filter(|held| held.frame.oldest < after) {
+                place.due = place.due.min(after.max(now) + 2 * TICK + held.frame.descent() * 2);
+            }
+        }
+    }
+
     /// Whether this note is from a silent gateway, and too slow to bring it back. It would only be given up again, and each
     /// time the others' leases would run low. A link that is merely long, and keeps several notes in flight, is allowed its length.
     pub(super) fn is_too_slow_to_wait_for(&self, place: usize, sender: Sender, post: &impl Post) -> bool {
@@ -113,6 +125,10 @@ impl Host {
     /// From when the child is missing, unless it is heard of first.
     fn missing_from(&self, place: usize) -> Instant {
         let too_old = match self.table.held(place) {
+            // Some output has asked again and again for younger readings, and cannot move until it has them.
+            Some(held) if held.frame.oldest < self.awaits_since && self.awaits - self.awaits_since >= LEAST_LIMIT => {
+                self.awaits.min(held.frame.oldest + self.rhythm.limit)
+            }
             Some(held) => held.frame.oldest + self.rhythm.limit,
             None => self.table.awaited_since(place).unwrap_or(Instant::LONG_AGO) + self.rhythm.first_wait(),
         };

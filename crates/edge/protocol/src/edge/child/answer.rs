@@ -23,11 +23,9 @@ impl Child {
                 && new.frame.oldest > fuller.oldest + TICK / 4
                 && new.frame.fullness_beside(fuller).is_ge()
         };
+        let late = |held: &Heard| held.late_beside(new, post.now() - self.schedule(post).late, self.awaiting.latest());
         self.fuller.as_ref().is_some_and(renews)
-            || self
-                .answer
-                .as_ref()
-                .is_none_or(|held| held.yields_to(new, Favour::None, post.now() - self.schedule(post).late))
+            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, Favour::None, late(held)))
     }
 
     /// A note has come. That ends an outage if every host has been tried in vain since the last.

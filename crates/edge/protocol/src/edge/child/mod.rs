@@ -271,7 +271,6 @@ impl Child {
         }
         let (now, schedule) = (post.now(), self.schedule(post));
         self.note_contact(&schedule, now);
-        let late = now - schedule.late;
         let heard = |frame| Heard { host: sender.id, rank, boot: sender.boot, frame, came: now };
         let new = note.frame.take().map(|dated| heard(dated.arrive(sender)));
         if let Some(new) = &new {
@@ -279,7 +278,9 @@ impl Child {
         }
 
         // A host that has less to give than another is no better for being heard.
-        let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
+        let late =
+            |held: &Heard| held.late_beside(new.as_ref().unwrap_or(held), now - schedule.late, self.awaiting.latest());
+        let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late(held) && held.host != sender.id);
         let is_no_worse =
             |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
