@@ -17,6 +17,7 @@ mod schedules;
 mod shrink;
 mod steady;
 mod subject;
+mod teams;
 mod times;
 mod trial;
 

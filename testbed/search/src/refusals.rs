@@ -2,9 +2,9 @@
 //!
 //! A random program of the second edition is known to be valid only with the first facts. A later fact may, for example,
 //! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
-//! hold an output which a deploy declares `hold`.
+//! hold an output which a deploy declares `hold`. Where programs come and go, a request may also be about one that is not there.
 
-use poletop_language::{Model, Role, Stop, check};
+use poletop_language::{Model, Role, Stop};
 use poletop_record::{Answer, Operation, Record, Replay, Saved};
 use poletop_reference::Reference;
 use poletop_scenario::{Happening, Overriding, Request, Scenario};
@@ -24,10 +24,18 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
     (fewest..=most).any(|saved| {
         let mut replay = Replay::default();
         history[..saved].iter().for_each(|(_, earlier)| _ = replay.apply(earlier));
-        replay.apply(request).is_some_and(|saved| match request {
-            Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
-            _ => is_invalid_with_its_facts(saved) || escapes_a_stop(saved, record, refused),
-        })
+        let is_about_nothing = match request {
+            Request::Remove(name) => replay.programs().all(|program| program.name != *name),
+            Request::Put { relation, .. } | Request::Delete { relation, .. } => {
+                replay.programs().all(|program| program.relation_named(relation).is_none())
+            }
+            _ => false,
+        };
+        is_about_nothing
+            || replay.apply(request).is_some_and(|saved| match request {
+                Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
+                _ => is_invalid_with_its_facts(saved) || escapes_a_stop(saved, record, refused),
+            })
     })
 }
 
@@ -39,19 +47,17 @@ fn requests_of(scenario: &Scenario) -> Vec<Request> {
         Happening::Operator(request) if !matches!(request, Request::Overriding(_)) => Some(request.clone()),
         _ => None,
     });
-    let (program, grid) = (scenario.program.clone(), Some(scenario.grid.clone()));
-    std::iter::once(Request::Deploy { program, grid, leave: Default::default() }).chain(later).collect()
+    scenario.first_deploys().into_iter().chain(later).collect()
 }
 
-fn is_invalid_with_its_facts(Saved { program, grid }: &Saved) -> bool {
-    check(&program.name, &program.text).is_ok_and(|program| {
-        !Model::bind(&program, grid).is_ok_and(|model| Reference::prepare(&program, &model).is_ok())
+fn is_invalid_with_its_facts(saved: &Saved) -> bool {
+    saved.checked().iter().any(|program| {
+        !Model::bind(program, &saved.grid).is_ok_and(|model| Reference::prepare(program, &model).is_ok())
     })
 }
 
 fn escapes_a_stop(saved: &Saved, record: &Record, refused: &Operation) -> bool {
-    let relations =
-        |Saved { program, .. }: &Saved| check(&program.name, &program.text).into_iter().flat_map(|it| it.relations);
+    let relations = |saved: &Saved| saved.checked().into_iter().flat_map(|it| it.relations);
     let mut overrides = record.run.overrides.iter().filter(|it| it.operation.sent <= refused.answered);
     let stopped = record.revisions.values().flat_map(relations).filter(|it| matches!(it.stop, Stop::At(_)));
     let stopped = Vec::from_iter(stopped.map(|it| it.name));

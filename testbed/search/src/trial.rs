@@ -7,8 +7,8 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::ranges::{
-    STEADY, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, WITH_TIMES, has_commands, has_long_absences, has_overrides,
-    is_frantic, is_in_the_field, spares_nothing,
+    STEADY, WITH_PROGRAMS, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_commands, has_long_absences, has_overrides,
+    has_times, is_frantic, is_in_the_field, spares_nothing,
 };
 use crate::subject::Subject;
 use crate::times::{Times, longer_to_converge};
@@ -59,9 +59,14 @@ impl Trial {
         if has_commands(seed) {
             subject.command();
         }
-        subject.times = WITH_TIMES.contains(&seed).then(|| Times::new(draws));
+        subject.times = has_times(seed).then(|| Times::new(draws));
+        if WITH_PROGRAMS.contains(&seed) {
+            subject.share(temper == Temper::Gentle, draws);
+        }
         let program = subject.program(draws);
+        let others = if WITH_PROGRAMS.contains(&seed) { draws.0.u32(..3) } else { 0 };
         let mut scenario = Scenario {
+            beside: (0..others).map(|_| subject.program(draws)).collect(),
             seed,
             sun: draws.pick(&[0.3, 1.0]),
             readings: subject.readings(draws),
@@ -127,7 +132,13 @@ impl Trial {
             times.slow_the_meters(&mut scenario);
         }
         crate::attachments::declare(&mut scenario, draws);
-        Trial { scenario, temper, may_be_refused: subject.is_second_edition || WITH_SCHEDULES.contains(&seed) }
+        Trial {
+            scenario,
+            temper,
+            may_be_refused: subject.is_second_edition
+                || WITH_PROGRAMS.contains(&seed)
+                || WITH_SCHEDULES.contains(&seed),
+        }
     }
 }
 
@@ -240,7 +251,7 @@ pub fn add_lull(scenario: &mut Scenario) {
     let healed = ends.fold(scenario.length, Duration::max) + Duration::from_millis(250);
     scenario.add(healed, Happening::Plant(PlantEvent::Freeze { lasting: None }));
     scenario.length = healed + LULL;
-    if WITH_TIMES.contains(&scenario.seed) {
+    if has_times(scenario.seed) {
         scenario.length += longer_to_converge(scenario);
     }
 }

@@ -119,11 +119,12 @@ impl Lanes {
 impl<'a> Cuts<'a> {
     pub fn new(record: &'a Record) -> Self {
         let traces = Vec::from_iter(record.all_traces());
+        let judged = crate::claims::programs(record).pop_first().unwrap_or_default();
         let names = record.run.roster.0.iter().map(|member| (NodeId::of(&member.name), member.name.as_str()));
         let names: FxHashMap<_, _> = names.collect();
         let ages = Ages::new(record);
         let read = |traces: &&'a poletop_record::Traces| {
-            Start::read(record, &ages, traces, names.get(&traces.controller).copied())
+            Start::read(record, (&judged, &ages), traces, names.get(&traces.controller).copied())
         };
         let mut starts: Vec<Start> = traces.par_iter().map(read).collect();
         // So that the sample of cuts does not depend on the order in which traces were collected.

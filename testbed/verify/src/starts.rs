@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision, SharesName};
+use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, ProgramName, Revision, SharesName};
 use poletop_protocol::report::is_clock;
 use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
@@ -113,7 +113,7 @@ impl Answer {
 }
 
 /// The plant has already put its gateways' times on its own clock.
-fn time(instant: Instant) -> Time {
+pub fn time(instant: Instant) -> Time {
     Time(instant.0.try_into().unwrap_or(0))
 }
 
@@ -150,12 +150,20 @@ impl<'a> Start<'a> {
     }
 
     /// Only controllers have a `name`. A trace of no known part is dropped, and whatever rests on it is then found false.
-    pub fn read(record: &'a Record, ages: &Ages, traces: &'a Traces, name: Option<&'a str>) -> Self {
+    pub fn read(
+        record: &'a Record,
+        (judged, ages): (&ProgramName, &Ages),
+        traces: &'a Traces,
+        name: Option<&'a str>,
+    ) -> Self {
+        let is_a_gateway = name.is_none();
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
         let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers, traces };
         let (mut numbers, mut served_at) = (FxHashMap::default(), traces.served_at.iter().copied());
         for (place, (offset, trace)) in traces.since(0).enumerate() {
             match trace {
+                // A record of one program's claims has the traces of all.
+                Trace::Started { program, .. } if is_a_gateway && program != *judged => {}
                 Trace::Started { part, plan, revision, inputs, outputs, .. } => {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
                     let fresh = inputs.iter().map(|input| ages.fresh(revision, &input.name)).collect();

@@ -19,12 +19,14 @@ impl World {
         texts
     }
 
-    /// One of this name that agrees with the others. Any two that do not declare an output `hold` do.
+    /// One of this name that agrees with each of the others. Only one output is ever declared `hold`, so that the rest can be shared.
     pub fn program_beside(&self, name: &str, others: &[String], seed: u64) -> String {
         let dice = &mut Dice::new("team", seed);
+        let others = Vec::from_iter(others.iter().filter_map(|text| check("random.rules", text).ok()));
         let agrees = |text: &String| {
-            let all = others.iter().chain([text]).map(|text| check("random.rules", text)).collect();
-            Result::and_then(all, Programs::link).is_ok()
+            let own = check("random.rules", text).expect("it is valid by construction");
+            let agrees = |other: &Program| Programs::link(vec![other.clone(), own.clone()]).is_ok();
+            own.relations.iter().all(|it| it.role != Role::Hold || it.name == "tap") && others.iter().all(agrees)
         };
         let draft = || {
             let seed = dice.within(0..=1 << 30) as u64;

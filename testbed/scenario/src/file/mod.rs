@@ -66,6 +66,12 @@ impl Files<'_> {
         loaded.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()
     }
 
+    fn beside(&self, fields: &mut Fields) -> Vec<ProgramText> {
+        let read = |path: &str| ProgramText::read(&self.folder.join(path));
+        let loaded = fields.texts("beside").unwrap_or_default().into_iter().map(read);
+        loaded.filter_map(|it| it.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()).collect()
+    }
+
     /// One CSV file.
     fn sheet(&self, fields: &mut Fields, key: &'static str) -> Option<Arc<Sheet>> {
         let name = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
@@ -87,7 +93,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         let help = "it needs a controller.csv with the columns id, substation and kind".to_owned();
         fields.complain("grid", "this grid has no controllers".to_owned(), help);
     }
-    let program = files.program(&mut fields);
+    let (program, beside) = (files.program(&mut fields), files.beside(&mut fields));
     let length = fields.seconds("seconds");
     let seed = fields.whole("seed").unwrap_or(0);
     let sun = fields.share("sun").unwrap_or(0.0);
@@ -116,6 +122,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let mut scenario = Scenario {
         grid: grid?,
         program: program?,
+        beside,
         length: length?,
         seed,
         sun,

@@ -33,10 +33,13 @@ impl Scenario {
             .maybe("stop_in_pauses", self.clocks_stop_in_pauses.then_some(true));
         let event = |(number, event)| Files { folder, prefix: format!("event-{number}/") }.event(event);
         let events: Vec<_> = self.events.iter().enumerate().map(event).collect::<io::Result<_>>()?;
+        let beside = |(number, program)| Files { folder, prefix: format!("beside-{number}/") }.program(program);
+        let beside: Vec<_> = self.beside.iter().enumerate().map(beside).collect::<io::Result<_>>()?;
         let files = Files { folder, prefix: String::new() };
         let scenario = Fields::default()
             .with("grid", files.sheets("grid", &self.grid)?)
             .with("program", files.program(&self.program)?)
+            .maybe("beside", Some(beside).filter(|beside| !beside.is_empty()))
             .with("seconds", self.length.as_secs_f64())
             .with("seed", i64::try_from(self.seed).map_err(io::Error::other)?)
             .with("sun", self.sun)
@@ -157,6 +160,7 @@ impl Files<'_> {
                 .with("program", self.program(program)?)
                 .maybe("leave", Some(leave.clone()).filter(|leave| !leave.is_empty()))
                 .maybe("grid", grid.as_ref().map(|grid| self.sheets("grid", grid)).transpose()?),
+            Happening::Operator(Request::Remove(program)) => Fields::doing("remove").with("program", program.as_str()),
             Happening::Operator(Request::Put { relation, row }) => Fields::doing("put").fact(relation, row),
             Happening::Operator(
                 request @ (Request::PutFile { relation, file } | Request::Schedule { relation, file }),

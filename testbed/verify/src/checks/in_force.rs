@@ -73,7 +73,7 @@ impl<'c, 'a> Changes<'c, 'a> {
                 let (readings, mut given) =
                     (prepared.readings_at((saved + WITHIN).min(self.cuts.record.run.end)), Given::new());
                 for (name, device, value, source) in prepared.reference.evaluate(&readings).lines() {
-                    let name = name.split_once('.').map_or(&*name, |(state, _column)| state);
+                    let name = name.rsplit_once('.').map_or(&*name, |(state, _column)| state);
                     given.entry((name.to_owned(), device.to_owned())).or_default().push((value, source));
                 }
                 self.given.lock().expect("no holder panics").insert((change, prepared.revision), given);

@@ -7,6 +7,7 @@ pub mod duplicate;
 pub mod failsafe;
 pub mod in_force;
 pub mod lost_save;
+pub mod merging;
 pub mod mixed_revision;
 pub mod omission;
 pub mod order;

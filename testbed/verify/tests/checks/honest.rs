@@ -186,7 +186,7 @@ fn empty_record(program: &str) -> Record {
     record.run.history = Some(vec![HistoryEntry { revision: Revision(1), request: "first".into() }]);
     record.operator.push(operation("first", Time(0), Answer::Saved(Revision(1))));
     let program = ProgramText { name: "sum.rules".into(), text: program.into() };
-    record.revisions.insert(Revision(1), Saved { program, grid });
+    record.revisions.insert(Revision(1), Saved::alone(program, grid));
     // The program does not read the first column, which never stops changing.
     let columns = vec!["unread".into(), "x".into()];
     record.plant.readings.insert("level".into(), InputRecord { key: "bus".into(), columns, ..Default::default() });

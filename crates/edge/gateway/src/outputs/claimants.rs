@@ -58,6 +58,8 @@ impl Outputs {
             if !claimant.is_served() {
                 claimant.join(is_in_service.then_some(deadline.max(now + PATIENCE)));
             }
+            // Its claim is traced again, which dates the assignment.
+            claimant.traced_until = claimant.port.last().map_or(claimant.traced_until, |_| Some(Instant::LONG_AGO));
             let before = claimant.port.assigned.take();
             claimant.port.serve(duty.revision, &output.kind, before, now);
         }
