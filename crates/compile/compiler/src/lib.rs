@@ -47,6 +47,7 @@ mod split;
 mod standbys;
 mod syntax;
 mod tree;
+mod unclaimed;
 mod warnings;
 mod witnesses;
 
@@ -100,7 +101,7 @@ pub struct Options {
     pub keepers: Vec<String>,
     /// The names of the revoked controllers. They host nothing, so their sites live on their standbys.
     pub revoked: Vec<String>,
-    /// What earlier programs have left. One that any program sets again is ignored.
+    /// What earlier programs have left. A device that any program claims again is ignored.
     pub dropped: Vec<Arc<DroppedOutput>>,
 }
 

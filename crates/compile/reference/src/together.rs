@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use poletop_language::{Kind, Number, ProgramName, Take};
+use poletop_language::{Kind, Number, Program, ProgramName, Take};
 
 use crate::{Command, Run, Setpoint, Source};
 
@@ -13,6 +13,10 @@ pub type Line<'p> = (String, &'p str, Option<Number>, &'static str);
 pub struct Together<'r, 'p>(pub &'r [Run<'r, 'p>]);
 
 impl<'p> Run<'_, 'p> {
+    pub fn program(&self) -> &'p Program {
+        self.reference.program
+    }
+
     /// Whether its program leaves this device to the others.
     pub fn abstains(&self, output: &str, device: &str) -> bool {
         let abstention = self.take(output).filter(|_| self.reference.program.abstains).map(Take::abstention);

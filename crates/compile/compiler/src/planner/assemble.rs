@@ -60,9 +60,13 @@ impl Plan {
             .dropped
             .iter()
             .map(Arc::as_ref)
-            .filter(|it| !planned.iter().any(|program| it.is_set_by(program)))
+            .filter(|it| !planned.iter().any(|program| program.name.is_main() && it.is_set_by(program)))
             .collect();
-        let placing = Placing { outputs, grid, site_list, scopes: &scopes };
+        let may_be_claimed = options
+            .dropped
+            .iter()
+            .any(|it| planned.iter().any(|program| !program.name.is_main() && it.is_set_by(program)));
+        let placing = Placing { outputs, may_be_claimed, grid, site_list, scopes: &scopes };
         sites.extend(self.leftovers.follow(&placing, [&gone, &come]));
         let merges_claims = options.lineage.contains_key(&MERGES_CLAIMS) || planned.iter().any(|it| !it.name.is_main());
         if std::mem::replace(&mut self.custody.merges_claims, merges_claims) != merges_claims {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use poletop_compiler::{Options, Plan, Planner, compile, compile_all};
-use poletop_language::{Grid, Model, Program, ProgramName, Programs, Readings, check};
+use poletop_compiler::{DroppedOutput, LeftDevice, Options, Plan, Planner, compile, compile_all};
+use poletop_language::{Grid, Model, Number, Program, ProgramName, Programs, Readings, check};
 use poletop_plan::{Part, Revision, SiteId};
 use poletop_random::{World, with_states};
 use poletop_reference::{Line, Reference};
@@ -62,6 +62,24 @@ fn a_program_that_comes_and_goes_leaves_the_plans_of_main_as_they_were() {
     let third = planner.plan(&main, &grid, &options).unwrap();
     assert_eq!(parts_of(third, &main.name), parts_of(&first, &main.name));
     assert!(third.slices.iter().all(|slice| slice.merges_claims && slice.parts.iter().all(|it| it.program.is_main())));
+}
+
+#[test]
+fn a_dropped_output_stays_at_the_devices_that_no_program_claims() {
+    let (programs, mut planner) = (Programs::from(team("market")), Planner::default());
+    let site = poletop_plan::NodeId::of("s1a").home_site();
+    let devices = ["f2i1", "f2i2"].map(|id| LeftDevice { id: id.into(), site, failsafe: Number::ONE }).into();
+    let (name, table, columns, since, stop) =
+        ("limit".into(), "inverter".into(), Vec::new(), Revision(1), <_>::default());
+    let dropped = vec![Arc::new(DroppedOutput { name, table, columns, since, stop, devices })];
+    let options = Options { dropped, ..Options::default() };
+    for (enrolled, left) in [("f2i1", "f2i2"), ("f2i2", "f2i1")] {
+        let grid = with_sheet(village(), "enrolled", &format!("inverter\n{enrolled}\n"));
+        let plan = planner.plan_all(&programs, &grid, &options, &|_, _| Ok(())).unwrap();
+        let dropped = plan.slices.iter().flat_map(|slice| slice.dropped.values().flatten());
+        assert_eq!(Vec::from_iter(dropped.map(|it| &*it.output.device.id)), [left]);
+        assert!(plan.unclaimed(&programs, &grid).to_string().contains("no program claims `limit` for `f1i0` and"));
+    }
 }
 
 #[test]
