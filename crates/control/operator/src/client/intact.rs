@@ -45,7 +45,8 @@ impl Client {
             let failures =
                 Vec::from_iter(JoinSet::from_iter(words).join_all().await.into_iter().filter_map(Result::err));
             if intact.len() - failures.len() < needed {
-                return Err(refused(format!("it takes {needed} keepers:\n  {}", failures.join("\n  "))));
+                let reasons = Vec::from_iter(BTreeSet::from_iter(failures)).join("\n  ");
+                return Err(refused(format!("fewer than {needed} keepers have taken your word:\n  {reasons}")));
             }
             let mut search = Search::default();
             let leader = search.run(&profile, Instant::now() + self.patience).await;

@@ -34,6 +34,7 @@ const KINDS: u8 = 8;
 
 /// A datagram is asked about once a short one could not overtake it, and while its receiver is likely to remember it.
 const SETTLED: Duration = Duration::from_millis(100);
+const OLD: Duration = Duration::from_secs(1);
 const REMEMBERED: Duration = Duration::from_secs(30);
 /// The least gap between questions, by how many have been put since anything came from there. A silent place is probably away.
 const QUESTIONS_APART: [Duration; 6] = [ms(500), ms(500), ms(500), ms(2_000), ms(8_000), ms(16_000)];
@@ -44,6 +45,7 @@ const NARROW_FOR: Duration = Duration::from_secs(86_400);
 /// The names of arrivals, and the unfinished datagrams, that are kept. With more, the oldest makes way.
 const MOST_ARRIVALS: usize = 1_024;
 const MOST_UNFINISHED: usize = 256;
+const MOST_CUTTERS: usize = 16;
 
 /// A digest of a datagram.
 type Name = [u8; 4];
@@ -55,6 +57,8 @@ pub struct Paths {
     /// The long datagrams that have come whole, the latest first.
     arrivals: VecDeque<Arrival>,
     unfinished: VecDeque<Unfinished>,
+    /// Digests of the last few places that pieces have come from.
+    cutters: VecDeque<Name>,
     outgoing: VecDeque<Datagram>,
 }
 
@@ -113,7 +117,9 @@ impl Watch {
             last => last.is_none_or(|(last, _)| now - last.at >= QUESTIONS_APART[self.unheard]),
         };
         let next = self.longest.take_if(is_due)?;
-        self.asked = [Some((Sent { at: now, ..next }, false)), self.asked[0]];
+        // The answer about an old datagram says little of the path now, so it does not put the next question off.
+        let at = if now - next.at > OLD && self.unheard == 0 { next.at } else { now };
+        self.asked = [Some((Sent { at, ..next }, false)), self.asked[0]];
         self.unheard = (self.unheard + 1).min(QUESTIONS_APART.len() - 1);
         Some(next)
     }
@@ -140,8 +146,8 @@ impl Paths {
     }
 
     fn new(first_kind: u8) -> Paths {
-        let (paths, arrivals, unfinished, outgoing) = Default::default();
-        Paths { first_kind, paths, swept: Instant::LONG_AGO, arrivals, unfinished, outgoing }
+        let (paths, arrivals, unfinished, cutters, outgoing) = Default::default();
+        Paths { first_kind, paths, swept: Instant::LONG_AGO, arrivals, unfinished, cutters, outgoing }
     }
 
     /// Says whether to send the datagram as it is. Then drain [`Paths::poll_datagram`], which has its pieces if not.
@@ -151,7 +157,12 @@ impl Paths {
         }
         self.sweep(now);
         let sent = Sent { name: name_of(datagram), length: datagram.len(), at: now };
-        let path = self.paths.entry(to).or_insert_with(|| Path { used: now, width: Width::Wide(Watch::default()) });
+        // Most paths are as narrow in one direction as in the other.
+        let guess = || match to {
+            Route::Origin(address) if self.cutters.contains(&name_of(address)) => Width::Narrow(sent, FIRST_PROBE),
+            _ => Width::Wide(Watch::default()),
+        };
+        let path = self.paths.entry(to).or_insert_with(|| Path { used: now, width: guess() });
         path.used = now;
         match &mut path.width {
             Width::Wide(watch) => {
@@ -197,7 +208,7 @@ impl Paths {
             QUESTION if self.lacks(now, origin, name, rest) => self.say(back, LACKED, name, &[]),
             LACKED => self.hear_lacked(now, name),
             PROBE => self.say(back, PASSED, name, &[]),
-            PASSED => self.paths.retain(|_, it| !matches!(it.width, Width::Narrow(probe, _) if probe.name == name)),
+            PASSED => self.hear_passed(origin, name),
             _ => {}
         }
         None
@@ -239,6 +250,14 @@ impl Paths {
         }
     }
 
+    fn hear_passed(&mut self, origin: SocketAddr, name: Name) {
+        let is_it = |path: &&mut Path| matches!(path.width, Width::Narrow(probe, _) if probe.name == name);
+        if let Some(path) = self.paths.values_mut().find(is_it) {
+            path.width = Width::Wide(Watch::default());
+            self.cutters.retain(|&it| it != name_of(origin));
+        }
+    }
+
     fn hear_piece(&mut self, origin: SocketAddr, name: Name, rest: &[u8]) -> Option<Vec<u8>> {
         let (&place, piece) = rest.split_first().filter(|_| rest.len() <= SHORT_DATAGRAM)?;
         let (index, count) = (usize::from(place >> 4), usize::from(place & 0xf));
@@ -255,6 +274,9 @@ impl Paths {
         self.unfinished[at].pieces[index] = Some(piece.to_vec());
         let is_whole = self.unfinished[at].pieces.iter().all(Option::is_some);
         let whole = is_whole.then(|| self.unfinished.remove(at))??;
+        self.cutters.retain(|&it| it != name_of(origin));
+        self.cutters.truncate(MOST_CUTTERS - 1);
+        self.cutters.push_front(name_of(origin));
         Some(whole.pieces.into_iter().flatten().flatten().collect())
     }
 
@@ -323,6 +345,16 @@ mod tests {
             assert_eq!([(); 3].map(|()| path.send(200, length)), [false, false, true], "{length} bytes");
             assert!((0..10).all(|_| path.send(60_000, length)), "{length} bytes");
         }
+    }
+
+    #[test]
+    fn so_it_does_on_a_path_that_has_narrowed_since_it_was_last_used_and_the_first_reply_gets_back() {
+        let mut path = Path::carrying(1_200);
+        assert!(path.send(0, 1_200));
+        path.longest = SHORT_DATAGRAM;
+        assert_eq!([10_000, 200, 200].map(|after_ms| path.send(after_ms, 1_200)), [false, false, true]);
+        path.ends.swap(0, 1);
+        assert!(path.send(1, 1_200));
     }
 
     #[test]
