@@ -70,7 +70,8 @@ fn each_packet_leaves_at_once_and_alone_whatever_has_been_lost() {
         }
         mesh.wait(TICK);
     }
-    assert_eq!(besides, [9; 10], "nothing else is sent but five questions on each of its two routes");
+    // Nothing else is sent but a question of each of its two routes, twice a second at most.
+    assert!(besides.len() <= 80 && besides.iter().all(|&length| length == 9), "{besides:?}");
 }
 
 #[test]
@@ -335,6 +336,6 @@ fn streams_and_sessions_cross_a_path_of_576_bytes_from_the_start_or_when_it_narr
             (arrivals.next().map(|it| it.0 - narrowed), arrivals.count())
         });
         println!("seed {seed}, late {is_late}: the first stream and datagram came after, and how many more: {first:?}");
-        assert!(first.iter().all(|&(after, more)| after < Some(ms(4_000)) && more >= 20), "seed {seed}: {first:?}");
+        assert!(first.iter().all(|&(after, more)| after < Some(ms(2_000)) && more >= 28), "seed {seed}: {first:?}");
     }
 }

@@ -36,8 +36,10 @@ const KINDS: u8 = 8;
 const SETTLED: Duration = Duration::from_millis(100);
 const OLD: Duration = Duration::from_secs(1);
 const REMEMBERED: Duration = Duration::from_secs(30);
-/// The least gap between questions, by how many have been put since anything came from there. A silent place is probably away.
-const QUESTIONS_APART: [Duration; 6] = [ms(500), ms(500), ms(500), ms(2_000), ms(8_000), ms(16_000)];
+/// The least gap between questions.
+const QUESTIONS_APART: [Duration; 1] = [ms(500)];
+/// The same, by how many have been put since anything came from there. QUIC acknowledges all, so a silent peer of its is probably away.
+const QUESTIONS_APART_UNDER_QUIC: [Duration; 6] = [ms(500), ms(500), ms(500), ms(2_000), ms(8_000), ms(16_000)];
 const FIRST_PROBE: Duration = Duration::from_secs(1);
 const PROBES_APART: Duration = Duration::from_secs(300);
 /// How long an unused path is still known to be narrow.
@@ -52,6 +54,7 @@ type Name = [u8; 4];
 
 pub struct Paths {
     first_kind: u8,
+    gaps: &'static [Duration],
     paths: BTreeMap<Route, Path>,
     swept: Instant,
     /// The long datagrams that have come whole, the latest first.
@@ -87,8 +90,10 @@ struct Watch {
     longest: Option<Sent>,
     /// The last two that were asked about, the latest first, each with when that was, and whether it was lacked.
     asked: [Option<(Sent, bool)>; 2],
-    /// See [`QUESTIONS_APART`].
+    /// Which of [`Paths::gaps`] applies.
     unheard: usize,
+    /// The last that was sent with a question. It is tried in pieces as soon as the path is known to be narrow.
+    copy: Vec<u8>,
 }
 
 struct Arrival {
@@ -111,24 +116,24 @@ fn name_of(thing: impl Hash) -> Name {
 
 impl Watch {
     /// Gives the one to ask about, if it is time. One loss may be chance, so the next that is about as long is asked about at once.
-    fn take_question(&mut self, now: Instant) -> Option<Sent> {
+    fn take_question(&mut self, now: Instant, gaps: &[Duration]) -> Option<Sent> {
         let is_due = |next: &mut Sent| match self.asked[0] {
             Some((lost, true)) if next.length >= lost.length - lost.length / 8 => true,
-            last => last.is_none_or(|(last, _)| now - last.at >= QUESTIONS_APART[self.unheard]),
+            last => last.is_none_or(|(last, _)| now - last.at >= gaps[self.unheard]),
         };
         let next = self.longest.take_if(is_due)?;
         // The answer about an old datagram says little of the path now, so it does not put the next question off.
         let at = if now - next.at > OLD && self.unheard == 0 { next.at } else { now };
         self.asked = [Some((Sent { at, ..next }, false)), self.asked[0]];
-        self.unheard = (self.unheard + 1).min(QUESTIONS_APART.len() - 1);
+        self.unheard = (self.unheard + 1).min(gaps.len() - 1);
         Some(next)
     }
 
     /// Takes a datagram that is being sent. Gives an earlier one, if it is time to ask about that.
-    fn note(&mut self, sent: Sent) -> Option<Sent> {
+    fn note(&mut self, sent: Sent, gaps: &[Duration]) -> Option<Sent> {
         self.longest.take_if(|longest| sent.at - longest.at > REMEMBERED);
         let is_settled = self.longest.is_some_and(|longest| sent.at - longest.at >= SETTLED);
-        let earlier = if is_settled { self.take_question(sent.at) } else { None };
+        let earlier = if is_settled { self.take_question(sent.at, gaps) } else { None };
         self.longest = self.longest.filter(|longest| longest.length >= sent.length).or(Some(sent));
         earlier
     }
@@ -137,17 +142,17 @@ impl Watch {
 impl Paths {
     /// Its own packets begin with bytes that no session's do, though they are [for links](super::is_for_links).
     pub fn under_sessions() -> Paths {
-        Paths::new(0x30)
+        Paths::new(0x30, &QUESTIONS_APART)
     }
 
     /// Its own packets begin with bytes that are not for links, and that QUIC does not use.
     pub fn under_quic() -> Paths {
-        Paths::new(0xb0)
+        Paths::new(0xb0, &QUESTIONS_APART_UNDER_QUIC)
     }
 
-    fn new(first_kind: u8) -> Paths {
+    fn new(first_kind: u8, gaps: &'static [Duration]) -> Paths {
         let (paths, arrivals, unfinished, cutters, outgoing) = Default::default();
-        Paths { first_kind, paths, swept: Instant::LONG_AGO, arrivals, unfinished, cutters, outgoing }
+        Paths { first_kind, gaps, paths, swept: Instant::LONG_AGO, arrivals, unfinished, cutters, outgoing }
     }
 
     /// Says whether to send the datagram as it is. Then drain [`Paths::poll_datagram`], which has its pieces if not.
@@ -166,7 +171,8 @@ impl Paths {
         path.used = now;
         match &mut path.width {
             Width::Wide(watch) => {
-                if let Some(earlier) = watch.note(sent) {
+                if let Some(earlier) = watch.note(sent, self.gaps) {
+                    datagram.clone_into(&mut watch.copy);
                     self.ask(now, to, earlier);
                 }
                 true
@@ -244,8 +250,10 @@ impl Paths {
         let Width::Wide(watch) = width else { return };
         watch.unheard = 0;
         if let [Some((last, true)), Some((before, true))] = watch.asked {
+            let copy = std::mem::take(&mut watch.copy);
             *width = Width::Narrow(Sent { name, length: last.length.max(before.length), at: now }, FIRST_PROBE);
-        } else if let Some(next) = watch.take_question(now) {
+            self.lets_pass(now, to, &copy);
+        } else if let Some(next) = watch.take_question(now, self.gaps) {
             self.ask(now, to, next);
         }
     }
@@ -316,8 +324,6 @@ mod tests {
             let address = SocketAddr::from(([10, 0, 0, 1], 1));
             let datagram = Vec::from_iter([0].into_iter().chain((1..length).map(|_| self.dice.u8(..))));
             self.now = self.now + Duration::from_millis(after_ms);
-            // The other end has traffic of its own.
-            self.ends[0].receive(self.now, address, &[0]);
             let is_whole = self.ends[0].lets_pass(self.now, Route::Origin(address), &datagram);
             let (mut flying, mut has_arrived) = (Vec::from_iter(is_whole.then(|| (1, datagram.clone()))), false);
             loop {
@@ -331,7 +337,7 @@ mod tests {
                     self.bytes += packet.len() + 28;
                     if packet.len() <= self.longest && self.dice.f64() >= self.loss {
                         let whole = self.ends[to].receive(self.now, address, &packet);
-                        has_arrived |= whole.inspect(|whole| assert_eq!(**whole, datagram)).is_some();
+                        has_arrived |= whole.is_some_and(|whole| *whole == datagram);
                     }
                 }
             }
@@ -339,10 +345,10 @@ mod tests {
     }
 
     #[test]
-    fn the_third_try_gets_through_whatever_its_length_and_so_does_all_that_follows() {
+    fn the_second_try_gets_through_whatever_its_length_and_so_does_all_that_follows() {
         for length in SHORT_DATAGRAM + 1..=1_232 {
             let mut path = Path::carrying(SHORT_DATAGRAM);
-            assert_eq!([(); 3].map(|()| path.send(200, length)), [false, false, true], "{length} bytes");
+            assert_eq!([(); 3].map(|()| path.send(200, length)), [false, true, true], "{length} bytes");
             assert!((0..10).all(|_| path.send(60_000, length)), "{length} bytes");
         }
     }
@@ -352,7 +358,7 @@ mod tests {
         let mut path = Path::carrying(1_200);
         assert!(path.send(0, 1_200));
         path.longest = SHORT_DATAGRAM;
-        assert_eq!([10_000, 200, 200].map(|after_ms| path.send(after_ms, 1_200)), [false, false, true]);
+        assert_eq!([10_000, 200, 200].map(|after_ms| path.send(after_ms, 1_200)), [false, true, true]);
         path.ends.swap(0, 1);
         assert!(path.send(1, 1_200));
     }
