@@ -51,6 +51,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Who is told news, and what twins cost](news-and-bytes.md) | Yes |
 | [Silence, derived from the rules](bands.md) | In part: see [news-and-bytes](news-and-bytes.md) |
+| [Keepalives in place of check-ins](keepalives.md) | Yes |
+| [Paths that carry only 576 bytes](narrow-paths.md) | Yes |
 | [Short headers](short-headers.md) | Yes |
 | [What a packet costs a controller](cost-of-a-packet.md) | Yes |
 | [Control leaves QUIC for Noise sessions](noise-sessions.md) | Yes |
@@ -117,6 +119,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [The keepers at a million](keepers-at-a-million.md) | Yes |
 | [Keepers that cannot trust their disks](keeper-recovery.md) | Yes |
+| [A leader from three keepers of five](a-bare-majority.md) | Yes |
 | [The thread that runs Raft](the-raft-thread.md) | Yes |
 | [Permits by area](permits-by-area.md) | Yes |
 | [Planning by area](planning-by-area.md) | Yes |

@@ -113,3 +113,10 @@ These came with the cures of the last wrong values.
 | `mixed_revision` accepts a frame of another plan if the plan above lists its name. | That is the new rule. Every answer on the chain must still be of the write's plan, and `phantom` still compares each value with the reference under that revision. |
 | Three known issues are plain tests. The four seeds beside a deaf gateway are no longer excused in `the_first_seeds_with_rare_faults_pass`. | Each now allows no fail-safe. |
 | The frames of the controller's and the gateway's stubs name their plan. | Every frame does. |
+
+## With [narrow paths](narrow-paths.md) and [a bare majority](a-bare-majority.md)
+
+| change | why it asks as much |
+| --- | --- |
+| `each_packet_leaves_at_once_and_alone_whatever_has_been_lost` allows questions of 9 bytes, two a second on each route. | **It allows packets that it did not,** since a narrow path cannot be found with none. Each message must still leave at once in one datagram, whose length is now checked too. |
+| The keepers' model begins the second round again for a late pledge, as the code does. | Its properties are the same, and the old rule is a planted flaw. |
