@@ -8,5 +8,6 @@ Three still failed when they were looked into, and the others had been redrawn.
 | 118900059 | `stale`: a fail-safe stayed at 193 for 0.3 s after its row had turned to 518. | The output had left a plan for one that was early, and kept "the fail-safe of its last write". That was a number, which no longer followed the old plan's rows. | What it keeps is now its claim's fail-safe, which does follow them. This was reasoned from the record, and no run has shown the fix alone. |
 | 90001005 | `convergence`: a `hold` output kept its command, where the reference had a missing timer. | The record's. Two programs gave one name to a timer of batteries and to one of inverters, which have the same ids. The battery's readings replaced the inverter's. | The record merges the two by time. |
 | 79910012 | `order`, in a later search. | The first cure for [a restart under an early plan](../manifests.md#what-went-wrong) kept an old disk's fail-safe, and wrote it under that disk's revision as a stop came. | Such a write bears the newest revision, and spares a settled value. |
+| 79930026 | `stale`, in a later search: an old disk wrote 0 under a stop, to an output that had since been declared `hold` and dropped. | The judge's. It knew only what later programs said of a stop. That start sees just what a sound disk's would. | It allows an old disk the `stop` value of the program that its write names. |
 | 79900010, 79900046 | A stop at an output other than `limit`. | They pass, and [the judge has since learned](../dropped-in-the-plan.md#tests-that-changed) that a stop holds such outputs. Nothing shows that this was their cause. | The search's stops now hold all random outputs, so this kind is tried far more. |
 | 90000296 | `stale`: a lapse went to the declared fail-safe, within a millisecond of a timer's end and of the plan that dropped the output. | It passes. A dropped output's fail-safe is the declared one, so the device had the value that was due a millisecond later. | None. |

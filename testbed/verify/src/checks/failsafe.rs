@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use itertools::Itertools;
-use poletop_language::{Number, Program, Readings};
+use poletop_language::{Number, Program, Readings, Stop};
 use poletop_plan::Revision;
 use poletop_record::{Record, RowTurn, Source, Write};
 
@@ -26,7 +26,7 @@ type Rows<'a> = BTreeMap<&'a str, &'a [Number]>;
 pub struct Failsafes<'a> {
     cases: BTreeMap<Revision, Vec<(History<'a>, &'a Write)>>,
     overrides: &'a Overrides<'a>,
-    turns: &'a [RowTurn],
+    record: &'a Record,
     ages: &'a Ages,
 }
 
@@ -73,7 +73,7 @@ impl<'a> Failsafes<'a> {
                 }
             }
         }
-        Failsafes { cases, overrides, ages, turns: &record.plant.obedience.rows.turns }
+        Failsafes { cases, overrides, ages, record }
     }
 
     pub fn count(&self) -> u64 {
@@ -102,11 +102,20 @@ impl<'a> Failsafes<'a> {
             let wrong = match failsafes.last() {
                 _ if write.source == Source::Rule => Some(format!("did not lapse at {}", write.expires)),
                 _ if failsafes.iter().any(|&declared| self.overrides.of(history).may_turn(declared, write)) => None,
+                _ if self.is_an_old_disks_stop(history, write, reference.program()) => None,
                 Some(declared) => Some(format!("fell back to {}, but its fail-safe is {declared}", write.value)),
                 None => Some(format!("is no output of revision {}", write.revision)),
             };
             tally.case(history, write.at, wrong);
         }
+    }
+
+    /// A gateway with an old disk obeys a stop as that disk's program says, whatever later ones have made of the output.
+    fn is_an_old_disks_stop(&self, History { output, device, .. }: &History, write: &Write, program: &Program) -> bool {
+        let mut forgetful = self.record.plant.obedience.forgetful_failsafes.iter();
+        forgetful.any(|it| (&*it.0, &*it.1, it.2) == (output, device, write.at))
+            && program.output(output).is_some_and(|it| it.stop == Stop::At(write.value))
+            && self.overrides.imposed.iter().any(|it| it.terms.is_a_stop() && it.operation.sent <= write.at)
     }
 
     /// What each start of a gateway had last offered of the device's schedules and states, if its lease could have lasted until the write.
@@ -115,7 +124,7 @@ impl<'a> Failsafes<'a> {
         let mut by_start = BTreeMap::<_, BTreeMap<&str, Vec<_>>>::new();
         let lease = self.ages.lease(write.revision);
         let is_behind = |it: &&RowTurn| *it.device == *device && (it.from..=it.to + lease).contains(&write.at);
-        for turn in self.turns.iter().filter(is_behind) {
+        for turn in self.record.plant.obedience.rows.turns.iter().filter(is_behind) {
             let possible = by_start.entry(&turn.start).or_default().entry(&turn.schedule).or_default();
             if turn.from < write.at {
                 possible.clear();
