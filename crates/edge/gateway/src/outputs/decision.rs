@@ -95,7 +95,7 @@ impl Outputs {
             .or_else(|| port.unusable(grant, now).map(Wait::because))
             .or_else(|| port.lacks_a_save(offer, standing, &self.saves, now).map(Wait::because))
             .or_else(|| self.rests_on_replaced_rows(port, offer, now))
-            .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because))
+            .or_else(|| self.is_from_before_a_handover(port, grant, standing))
             .or_else(|| port.keeps_its_pace(offer, now));
         wait.map_or_else(|| port.acceptance(offer, now), Decision::Wait)
     }
@@ -117,9 +117,10 @@ impl Outputs {
     }
 
     /// Such an answer could lack the states that came with the device, or have older readings than another gateway's last write.
-    fn is_from_before_a_handover(&self, port: &Port, grant: &Grant, standing: Standing) -> Option<Reason> {
+    fn is_from_before_a_handover(&self, port: &Port, grant: &Grant, standing: Standing) -> Option<Wait> {
         let is_entering = (port.is_leased() || port.is_hold()) && !standing.is_in_service();
-        (is_entering && Some(grant.oldest) < self.handed_over).then_some(Reason::JustHandedOver)
+        let wait = Wait { needs_readings_after: self.handed_over, ..Wait::because(Reason::JustHandedOver) };
+        (is_entering && Some(grant.oldest) < self.handed_over).then_some(wait)
     }
 }
 
