@@ -292,6 +292,10 @@ fn a_file_is_not_put_if_a_column_that_is_not_read_qualifies_its_rows() {
     ] {
         assert!(error(column, cell).unwrap().contains("is not read, and seems to say"), "{column}");
     }
+    for (column, cell) in [("Einheit", "MW"), ("status", "annulé"), ("aktiv", "nein")] {
+        assert!(error(column, cell).unwrap().contains("may change what this row means"), "{column}");
+    }
+    assert_eq!([("Crew Name", "Ada"), ("Einheit", "")].map(|(column, cell)| error(column, cell)), [None, None]);
     for (column, cell) in
         [("unit", "kW"), ("enabled", "true"), ("status", "approved"), ("until", ""), ("from", "Ada"), ("note", "MW")]
     {

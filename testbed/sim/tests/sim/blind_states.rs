@@ -110,6 +110,19 @@ fn a_dead_sensor_lifts_no_latch_of_a_bus_or_a_neighbour_nor_one_with_no_take() {
 }
 
 #[test]
+fn the_death_of_a_sensors_gateway_lifts_no_latch_of_another_bus() {
+    let rules = "
+        state trip(bus; on: 0..1 starts 0) at bus.
+        next trip(B, 1) if bus(B, F, _), peak(F, V), V > 1.2.
+        limit(I, 5) if inverter(I, _), not hot(I).
+        limit(I, 0.25) if inverter(I, B), trip(B, 1).";
+    let mut stage = village(rules, 14.0);
+    swell(&mut stage, 1.0, 2.0);
+    let outcome = Outcome::with_nothing_to_converge(&cut_off_f1b5(stage, 4.0, 30.0).0, Options::default());
+    assert_eq!(highest_since(&outcome, "f1i0", 3.5), 0.25);
+}
+
+#[test]
 fn a_latch_of_a_bus_neither_keeps_an_output_from_its_failsafe_nor_lifts_the_devices_own() {
     let rules = "
         state cap(bus; kw: 0..5 starts 5) at bus.
