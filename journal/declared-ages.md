@@ -14,6 +14,9 @@ Every time on an edge follows from `Frame::oldest`: when to renew, when to give 
 
 A held date is still a true statement: this was the device's newest word at that time. That is all that the proofs of order and the timers need. The time that is held is shortened by a quarter of a percent, for a slow clock.
 
+The plan's `Input` first had `fresh` itself. Seed 200000039 then showed that a host uses a deaf gateway's bare readings under a newer plan, if their inputs are alike. That seed was the judge's mistake, which took the age
+from the gateway's revision. But with one `fresh` and a longer lease, a sample that was held for the old lease would outlast its age under the new. So `Input` has the time for which it is held, and two plans that differ in that share no readings.
+
 ## When it goes missing
 
 Once its date stands still, a sample holds back every lease of its scope, and every jump and command that waits for younger readings.
@@ -50,6 +53,14 @@ That alone would let a long `fresh` hide a long lease, so a grant is also compar
 
 - Convergence gets as much longer as the lease is. Nothing else does: `in_force`, stops and `bystanders` keep their 5 s, and the plant's grace its 2 s, since a lease is to make none of those slower.
 - Six doctored records test both sides of each bound. Three planted bugs were tried together: a lease that is 2% long was caught by seed 200000001, and a sample held 100 ms too long and one that acts twice by their simulated tests.
+
+## What the search and real processes showed
+
+Of 300 seeds with declared times, run before a lease could outlast a restart, none was stale, phantom or out of order. 39 had that restart's duplicate, and eight a needless fail-safe or a late change.
+In one kind, a device that had moved to another gateway waited for readings from after its handover, and asked for none. At 2 s the next beat had hidden that, and at 20 s it took 11 s.
+
+Real controllers and gateways ran for 12 minutes under `lease 60 s` and `fresh 7 min`, with meters on the socket that reported every 5 min beside sensors at 5 Hz. A count rose once for each report. The second time that was 22 s after the
+report, since an equal value is no news. A meter that stopped was missing at an age of 389.5 s.
 
 ## Costs
 

@@ -210,8 +210,10 @@ impl<'a> Cuts<'a> {
             let lanes = confirm(part, &readings).and_then(|own| {
                 children.iter().try_fold(own, |mut all, &child| {
                     let below = self.lanes(child, deeper(depth_left)?)?;
-                    below.taken.iter().enumerate().for_each(|(lane, taken)| all.add(lane, *taken));
                     let (start, choice) = self.find(child, |start| &start.choices)?;
+                    for (lane, &(taken, good_until)) in below.taken.iter().enumerate() {
+                        all.add(lane, (taken, self.good_under(part.revision, start.maker_of(choice), good_until)));
+                    }
                     let is_alike = below.plans[0] == below.plans[1] && part.takes_from(start.maker_of(choice));
                     Ok(Lanes { plans: if is_alike { all.plans } else { widest(all.plans, below.plans) }, ..all })
                 })
@@ -219,6 +221,13 @@ impl<'a> Cuts<'a> {
             choice.lanes.get_or_init(|| Box::new(lanes));
         }
         choice.lanes.get().expect("it has just been worked out").as_ref().as_ref().map_err(Gap::clone)
+    }
+
+    /// Readings that a gateway sent under one revision may be used under another, whose program then says how old they may be.
+    fn good_under(&self, revision: Revision, maker: &Part, good_until: Time) -> Time {
+        let ages = maker.inputs.iter().zip(&maker.fresh).filter(|_| revision != maker.revision);
+        let each = ages.map(|((input, _), &own)| good_until + self.ages.fresh(revision, &input.name) - own);
+        each.min().filter(|_| good_until != Time::NEVER).unwrap_or(good_until)
     }
 
     fn find<'s, T>(

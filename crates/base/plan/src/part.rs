@@ -166,8 +166,9 @@ pub struct Input {
     pub is_timed: bool,
     /// Whether it is the present row of a schedule, whatever the equipment offers.
     pub is_scheduled: bool,
-    /// No setpoint rests on a reading of it that is older than this, in whole seconds. With none, that is the lease.
-    pub fresh: Option<Duration>,
+    /// By how much its `fresh` exceeds the lease, in whole seconds. Its gateway dates a sample as new for this long, so another
+    /// plan may use that gateway's readings only if it has the same.
+    pub held_for: Duration,
 }
 
 impl Input {
@@ -178,7 +179,7 @@ impl Input {
 }
 
 /// Three flags share the lane's byte. That is full, so the name of a schedule has a mark before it. Any other name that the
-/// equipment has for it follows a mark too. Last come the seconds of `fresh`, or zero.
+/// equipment has for it follows a mark too. Last come the seconds of `held_for`.
 #[derive(Serialize, Deserialize)]
 struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8, u32);
 
@@ -189,16 +190,16 @@ const KNOWN_AS: char = '=';
 
 impl From<Input> for StoredInput {
     fn from(input: Input) -> StoredInput {
-        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled, fresh } = input;
+        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled, held_for } = input;
         let name = known_as.map_or(name.clone(), |other| format!("{name}{KNOWN_AS}{other}").into());
         let flags = (TIMED * u8::from(is_timed)) | (OPTIONAL * u8::from(is_optional));
         let name = if is_scheduled { format!("{SCHEDULED}{name}").into() } else { name };
-        StoredInput(device, name, columns, lane | flags, fresh.map_or(0, |it| it.as_secs() as u32))
+        StoredInput(device, name, columns, lane | flags, held_for.as_secs() as u32)
     }
 }
 
 impl From<StoredInput> for Input {
-    fn from(StoredInput(device, name, columns, byte, fresh_s): StoredInput) -> Input {
+    fn from(StoredInput(device, name, columns, byte, held_s): StoredInput) -> Input {
         let (name, known_as) =
             name.split_once(KNOWN_AS).map_or((name.clone(), None), |(own, other)| (own.into(), Some(other.into())));
         Input {
@@ -210,7 +211,7 @@ impl From<StoredInput> for Input {
             lane: byte & !(TIMED | OPTIONAL),
             is_optional: byte & OPTIONAL != 0,
             is_timed: byte & TIMED != 0,
-            fresh: (fresh_s > 0).then(|| Duration::from_secs(fresh_s.into())),
+            held_for: Duration::from_secs(held_s.into()),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Writes each node's share of a scope as the circuit that its engine will run, and gathers those into parts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_engine::Evaluator;
 use poletop_language::{Column, Kind, OwnBounds, Program, Relation, Role};
@@ -212,7 +213,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn input(&self, cell: CellId) -> Input {
-        let relation = self.ground.family(cell).relation;
+        let (relation, lease) = (self.ground.family(cell).relation, self.ground.skeleton.program.timing.promised_age());
         Input {
             device: self.device(cell),
             name: self.names[relation].clone(),
@@ -222,7 +223,7 @@ impl<'a> Lowering<'a> {
             is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },
             is_timed: self.ground.is_timed(cell),
             is_scheduled: self.ground.relation(cell).role == Role::Schedule,
-            fresh: self.ground.relation(cell).fresh,
+            held_for: self.ground.relation(cell).fresh.map_or(Duration::ZERO, |fresh| fresh - lease),
         }
     }
 

@@ -19,10 +19,8 @@ pub struct ShelfLife {
 
 impl ShelfLife {
     pub fn of(input: &Input, timing: Timing) -> ShelfLife {
-        let lease = timing.promised_age();
-        let beyond = input.fresh.unwrap_or(lease).saturating_sub(lease);
         // A slow clock could add a quarter of a percent.
-        ShelfLife { held_for: beyond - beyond / 400, longer_lease: timing.of_frames().beyond_usual() }
+        ShelfLife { held_for: input.held_for - input.held_for / 400, longer_lease: timing.of_frames().beyond_usual() }
     }
 
     /// From when the leases that rest on a sample count.

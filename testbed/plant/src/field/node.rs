@@ -284,7 +284,7 @@ impl FieldGateway {
                     is_optional: false,
                     is_timed: false,
                     is_scheduled,
-                    fresh: None,
+                    held_for: Default::default(),
                     known_as: None,
                 })
                 .map(|values| values[0])

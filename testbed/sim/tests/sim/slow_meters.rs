@@ -3,8 +3,9 @@
 use poletop_compiler::explain::{LinkModel, Report};
 use poletop_language::Attachment;
 use poletop_record::Source;
-use poletop_scenario::{Happening, PlantEvent, ProgramText};
+use poletop_scenario::{Fault, Happening, PlantEvent, ProgramText};
 
+use crate::field::with_fault;
 use crate::outcome::Outcome;
 use crate::stage::{KILL, Stage, seconds};
 
@@ -69,6 +70,26 @@ fn explain_gives_a_calm_gateways_megabytes_within_one_and_a_half_times() {
         let ratio = bills.iter().map(|bill| bill.calm_mb).sum::<f64>() / measured_mb;
         assert!((1.0 / 1.5..1.5).contains(&ratio), "`{times}`: {ratio} times");
     }
+}
+
+/// Its hosts may make its shares from its bare readings, which it dates by the only plan that it has.
+#[test]
+fn a_deaf_gateways_readings_do_not_outlast_their_age_under_a_longer_lease() {
+    let mut stage = with_fault(stage(LIMITS, 16.0).attached(Attachment::Standard), 1.0, Fault::Deafness, 14.0);
+    let longer = ProgramText { name: "longer.rules".into(), text: format!("lease 11 s. {}", stage.0.program.text) };
+    stage = stage.deploy(3.0, longer);
+    let verdict = Outcome::unchecked(crate::outcome::simulate(&stage.0, Default::default()).unwrap()).verdict;
+    assert!(verdict.checked.stale > 0 && verdict.violations.stale == 0, "{verdict}");
+}
+
+#[test]
+fn a_deaf_gateways_quick_readings_still_count_under_a_longer_lease() {
+    let mut stage = with_fault(stage(LIMITS, 16.0).attached(Attachment::Standard), 1.0, Fault::Deafness, 14.0);
+    (stage.0.meters, stage.0.program.text) = (Default::default(), stage.0.program.text.replace(" fresh 12 s", ""));
+    let longer = ProgramText { name: "longer.rules".into(), text: format!("lease 5 s. {}", stage.0.program.text) };
+    let outcome = stage.deploy(3.0, longer).play();
+    let own = outcome.inverters("id", "f1b5");
+    assert_eq!(outcome.failsafes().into_iter().find(|(inverter, _)| !own.contains(inverter)), None);
 }
 
 /// Of a meter that is behind another gateway.

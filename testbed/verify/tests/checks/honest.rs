@@ -164,7 +164,7 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
         is_optional: false,
         is_timed: false,
         is_scheduled: false,
-        fresh: None,
+        held_for: Default::default(),
         known_as: None,
     }
 }

@@ -55,7 +55,7 @@ fn input(old: old::Input) -> Input {
         lane: 0,
         is_optional: false,
         is_timed: false,
-        fresh: None,
+        held_for: Default::default(),
     }
 }
 

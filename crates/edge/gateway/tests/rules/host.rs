@@ -58,7 +58,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         is_optional: false,
         is_timed: false,
         is_scheduled: false,
-        fresh: None,
+        held_for: Default::default(),
         known_as: None,
     }
 }

@@ -69,7 +69,7 @@ fn a_sample_ages_from_the_earliest_time_that_it_can_have_been_taken_and_has_held
 
 #[test]
 fn a_held_sample_is_dated_now_until_no_whole_lease_fits_and_its_frame_says_when_it_was_measured() {
-    let inputs = vec![Input { fresh: Some(ms(10_000)), ..input("power", &["kw"]) }];
+    let inputs = vec![Input { held_for: ms(8_000), ..input("power", &["kw"]) }];
     let mut rig = Rig::new(Plan { inputs, ..Plan::new(1, []) });
     let held_ms = |rig: &Rig| rig.hosts[0].readings.as_ref().unwrap().held_ms;
     sample(&mut rig, Duration::ZERO, 4.0);
