@@ -1,18 +1,53 @@
 //! Gets a controller that has just started its sessions back.
 //!
 //! Only a gateway can open one, and a calm gateway may not speak to this host for minutes. So the host asks each of its twins in
-//! turn to tell the gateways that it has not met, and they call it.
+//! turn to tell the gateways that it has not met, and they call it. Its twins may all have restarted too, so under a long lease it
+//! also keeps each gateway's [`Doorbell`] on its disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use poletop_plan::{NodeId, SealedSlice};
 use poletop_protocol::Message;
 use poletop_protocol::edge::Post;
+use poletop_protocol::link::Doorbell;
 
+use crate::Action;
 use crate::outside::Outside;
 
 /// For each round of chores. So many handshakes take half of a link of 256 kbit/s.
 const AT_ONCE: usize = 14;
+
+/// Each bell is rung this often, unless its gateway calls.
+const RINGS: usize = 3;
+/// A gateway whose address keeps changing must not wear the disk out.
+const ROUNDS_BETWEEN_SAVES: u64 = 10;
+
+pub struct Doorbells {
+    stored: Vec<Doorbell>,
+    /// The last start's that are still to be rung, each with how often it has been.
+    unrung: VecDeque<(Doorbell, usize)>,
+}
+
+impl Doorbells {
+    pub fn new(stored: Vec<Doorbell>) -> Doorbells {
+        Doorbells { unrung: stored.iter().map(|&bell| (bell, 0)).collect(), stored }
+    }
+
+    /// Call it in each round of chores. The leases of a site wait for its last gateway, so this is in more haste than [`Strangers::ask`].
+    pub fn advance(&mut self, round: u64, out: &mut Outside) {
+        self.unrung.retain(|&(bell, rings)| rings < RINGS && out.links.heard(bell.gateway).is_none());
+        let count = self.unrung.len().min(4 * AT_ONCE);
+        for (bell, rings) in self.unrung.range_mut(..count) {
+            out.links.ring(*bell);
+            *rings += 1;
+        }
+        self.unrung.rotate_left(count);
+        if round.is_multiple_of(ROUNDS_BETWEEN_SAVES) && out.links.doorbells().ne(self.stored.iter().copied()) {
+            self.stored = out.links.doorbells().collect();
+            out.actions.push_back(Action::StoreDoorbells(self.stored.clone()));
+        }
+    }
+}
 
 /// The gateways that it has yet to ask for, each after a twin through which to ask.
 #[derive(Default)]

@@ -198,6 +198,8 @@ impl Board {
             Action::StoreShelf { edition, parcels } => {
                 self.disk.write_shelf(now + Duration::from_micros(around.random.u64(SYNC_MICROS)), edition, parcels);
             }
+            Action::StoreDoorbells(all) if !self.disk.is_full => self.disk.synced.doorbells = all,
+            Action::StoreDoorbells(_) => {}
             Action::StoreEvidence(slices) => self.disk.write_evidence(slices),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {

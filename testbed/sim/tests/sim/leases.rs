@@ -125,3 +125,15 @@ fn the_first_cut_after_a_cloud_rests_on_the_present_power() {
     let settled = limits.iter().copied().fold(f64::MAX, f64::min);
     assert!(limits[0] < 1.1 * settled, "{limits:?}");
 }
+
+/// No twin is left that has a session with any gateway.
+#[test]
+fn news_is_as_quick_once_every_controller_has_restarted() {
+    let mut stage = declaring("lease 60 s.", village(CUT_IF_HOT, 18.0));
+    swell(&mut stage, 13.0, 3.0);
+    let outcome = play(stage.fault(10.0, KILL, poletop_scenario::Who::All, 0.1));
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("feeder", "f1") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [13.0..13.4]), "{:?}", cuts(&outcome, inverter));
+    }
+}

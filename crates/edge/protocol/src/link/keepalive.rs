@@ -6,11 +6,15 @@
 //! What the gateway knows of a controller's clock fades by a thousandth of the time since it last heard it, and its frames then look
 //! that much older. So a controller that has long been unheard is pinged too.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use poletop_plan::NodeId;
+use serde::{Deserialize, Serialize};
 
-use super::{Links, Peer};
+use super::header::{Index, RESET};
+use super::{Datagram, Links, Peer, Route};
+use crate::timing::PATIENCE;
 use crate::{Instant, Message};
 
 /// The period for a NAT that forgets in 30 s, which is the least that is common.
@@ -43,7 +47,28 @@ impl InTouch {
     }
 }
 
+/// What a later start of a controller needs, to tell a gateway that their session has ended. It is no secret.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Doorbell {
+    pub gateway: NodeId,
+    origin: SocketAddr,
+    index: Index,
+}
+
 impl Links {
+    /// There are none under the usual lease, since a gateway then speaks within a second anyway.
+    pub fn doorbells(&self) -> impl Iterator<Item = Doorbell> {
+        self.peers.iter().take_while(|_| self.lease > PATIENCE).filter_map(|(&gateway, peer)| {
+            let connection = peer.connection.as_ref().filter(|it| it.is_gateway)?;
+            Some(Doorbell { gateway, origin: connection.origin, index: connection.sessions[0].ours })
+        })
+    }
+
+    /// The gateway calls, if it still has that session.
+    pub fn ring(&mut self, Doorbell { origin, index, .. }: Doorbell) {
+        self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: [&[RESET][..], &index].concat() });
+    }
+
     /// Sends a keepalive or a ping if one is due, and says when to call again. With no session it does nothing.
     pub fn keep_in_touch(&mut self, peer: NodeId, terms: InTouch) -> Instant {
         // Gateways that started together must not go on sending together.
