@@ -4,7 +4,7 @@
 //! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
 //! hold an output which a deploy declares `hold`. Where programs come and go, a request may also be about one that is not there.
 
-use poletop_language::{Model, Role, Stop};
+use poletop_language::{Model, Program, Role, Stop};
 use poletop_record::{Answer, Operation, Record, Replay, Saved};
 use poletop_reference::Reference;
 use poletop_scenario::{Happening, Overriding, Request, Scenario};
@@ -27,7 +27,8 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
         let is_about_nothing = match request {
             Request::Remove(name) => replay.programs().all(|program| program.name != *name),
             Request::Put { relation, .. } | Request::Delete { relation, .. } => {
-                replay.programs().all(|program| program.relation_named(relation).is_none())
+                let declares = |program: &Program| program.relation_named(relation).is_some();
+                !replay.programs().any(declares) && crate::teams::is_a_fact_of_some_edition(relation, scenario)
             }
             _ => false,
         };

@@ -2,9 +2,10 @@
 
 use poletop_language::{Programs, check, program_name};
 use poletop_random::World;
-use poletop_scenario::Request;
+use poletop_scenario::{Request, Scenario};
 
 use crate::draws::Draws;
+use crate::ranges::WITH_PROGRAMS;
 
 const OTHERS: [&str; 2] = ["second", "third"];
 
@@ -13,6 +14,11 @@ pub struct Teams {
     first: &'static str,
     /// Any two of these may meet, since requests overtake each other.
     editions: Vec<String>,
+}
+
+/// Whether programs come and go in the scenario, and one that it may draw declares this.
+pub fn is_a_fact_of_some_edition(relation: &str, scenario: &Scenario) -> bool {
+    WITH_PROGRAMS.contains(&scenario.seed) && ["spared", "exempt", "ceiling", "rating", "cap"].contains(&relation)
 }
 
 impl Teams {
