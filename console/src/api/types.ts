@@ -253,13 +253,20 @@ export type AlarmEvent = Condition & {
 export type TrendPoint = Record<"highest_pu" | "lowest_pu" | "ceiling_pu" | "output_kw" | "limit_kw", number | null>;
 export type Trend = { period_s: number; points: (TrendPoint & Record<"time" | "recorded" | "inverters", number>)[] };
 
+/** Lost kWh, by `program:NAME`, `failsafe:PROGRAM`, `override:NAME` or `unknown`. */
+export type Causes = Record<string, number>;
+export type ReportRow = { customer: string | null; lost_kwh: number | null; causes: Causes };
+export type Report = { from: string; to: string; rows: ReportRow[]; total: ReportRow };
+
 export type PastSetpoint = Record<"value" | "least" | "most", number | null> &
   Record<"rule" | "rule_text" | "variables", string | null> &
   Record<"rule_value" | "revision", number | null> & { output: string; source: string };
 export type Past = {
   summary: string;
   is_gap: boolean;
-  measured: (Record<"time" | "seconds", number> &
-    Record<"began" | "energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu", number | null>)[];
+  measured: (Record<"time" | "seconds", number> & { causes?: Causes } & Record<
+      "began" | "energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu",
+      number | null
+    >)[];
   setpoints: PastSetpoint[];
 };

@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use itertools::Itertools;
 use poletop_inspect::Prepared;
 use poletop_inspect::api::Variable;
-use poletop_language::{Kind, Number, Program, Readings, Relation, RelationId, RuleId};
+use poletop_language::{Kind, Number, Program, ProgramName, Readings, Relation, RelationId, RuleId};
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Spread};
 use poletop_protocol::report::is_clock;
 use poletop_reference::{Explanation, Reference};
@@ -255,9 +255,9 @@ impl<'d> Replay<'d> {
     }
 
     /// That of the program with this name, or else of the only one that sets the output.
-    pub fn deciding<'r>(all: &'r [Replay<'d>], output: &str, program: Option<&str>) -> Option<&'r Replay<'d>> {
+    pub fn deciding<'r>(all: &'r [Replay<'d>], output: &str, program: Option<&ProgramName>) -> Option<&'r Replay<'d>> {
         let is_it = |it: &&Replay| match program {
-            Some(name) => it.its.program.name.as_str() == name,
+            Some(name) => it.its.program.name == *name,
             None => all.len() == 1 || it.its.program.output(output).is_some(),
         };
         all.iter().filter(is_it).exactly_one().ok()
@@ -329,9 +329,10 @@ fn find<'r>(all: &'r Reasons, row: &SetpointRow) -> Option<&'r Reason> {
     all.get(&row.output)?.get(&row.device)
 }
 
-/// Fills in the rule, if one was in control at the end, and the cause of any time that it was not.
-pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Option<&Replay>) {
-    row.revision = replay.map(|replay| replay.revision as i64);
+/// Fills in the rule, if one was in control at the end, and the cause of any time that it was not. The replays are of
+/// the programs whose claims had won at the end, and in fail-safe.
+pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, [replay, failed]: [Option<&Replay>; 2]) {
+    row.revision = replay.or(failed).map(|replay| replay.revision as i64);
     if let Some(replay) = replay.filter(|_| summary.last.1 == Control::Rule)
         && let Some(Reason::Rule { rule, value, variables }) = find(&replay.at_the_end, row)
     {
@@ -345,7 +346,13 @@ pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Optio
         troubles.into_iter().filter(|&(ms, _)| ms > 0).max_by_key(|&(ms, _)| ms).map(|(_, longest)| match longest {
             Control::Lapsed => "no fresh answer reached its gateway".to_owned(),
             _ => {
-                replay.and_then(|it| it.cause(row)).unwrap_or(format!("{UNTRUSTED}, as when it is cut off or starting"))
+                let named = |it: &Replay, cause| match it.its.program.name.is_main() {
+                    true => cause,
+                    false => format!("{cause}, in the program {}", it.its.program.name),
+                };
+                failed
+                    .and_then(|it| Some(named(it, it.cause(row)?)))
+                    .unwrap_or(format!("{UNTRUSTED}, as when it is cut off or starting"))
             }
         });
 }

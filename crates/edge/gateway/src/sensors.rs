@@ -4,13 +4,14 @@
 //! its start, while it was paused, or while it had no room for the sensor. Until then the reading is *awaited*, and no frame is made.
 //! That wait is the same under any program. How long a sample then counts is each duty's own [`ShelfLife`].
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Duty, Input, Ranges, Timing};
-use poletop_protocol::history::{InputName, InputSummary};
+use poletop_protocol::history::{Cause, InputName, InputSummary, Spell};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
 use poletop_protocol::timing::{PATIENCE, READING_LIFE, SLOW_READING_LIFE, reading_life};
@@ -352,6 +353,25 @@ impl Sensors {
             summaries.extend(sensor.tally.close(&sensor.columns, last).into_iter().map(named));
         }
         summaries
+    }
+
+    /// The later samples of each of these devices count for its cause.
+    pub fn note_causes(&mut self, causes: &BTreeMap<&DeviceName, Cause>) {
+        for ((device, _), id) in self.ids.iter().take_while(|_| !causes.is_empty()) {
+            if let Some(cause) = causes.get(device) {
+                self.sensors[id.0].tally.cause = Some(cause.clone());
+            }
+        }
+    }
+
+    pub fn take_spells(&mut self) -> Vec<(Cause, InputName, Spell)> {
+        let mut spells = Vec::new();
+        for ((device, name), id) in &self.ids {
+            for (cause, columns, spell) in self.sensors[id.0].tally.take_spells() {
+                spells.push((cause, InputName { device: device.clone(), name: name.clone(), columns }, spell));
+            }
+        }
+        spells
     }
 
     /// For an input such as `clock(inverter; day, hour)`.

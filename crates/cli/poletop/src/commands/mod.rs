@@ -118,7 +118,7 @@ commands! {
         Watch(watch::Watch),
         /// Show the rule and the readings behind a device's setpoint, or what caused its fail-safe, now or in the past
         Why(why::Why),
-        /// Show the energy that was produced and lost, by feeder or by customer, for any dates
+        /// Show the energy that was produced and lost, by feeder, customer or cause, for any dates
         Report(report::Report),
         /// Show how the setpoints would differ under a shadow program, on live readings
         Shadow(shadow::Shadow),

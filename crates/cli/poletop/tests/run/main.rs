@@ -14,4 +14,5 @@ mod processes;
 mod remodel;
 mod scada;
 mod slow_meters;
+mod teams;
 mod trial;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{Command, Revision, Take};
+use poletop_plan::{Command, ProgramName, Revision, Take};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::{Trace, TracedClaim};
 use smallvec::SmallVec;
@@ -201,6 +201,10 @@ impl Port {
     /// The program whose claim is in force, unless it has only ever had `main`.
     pub(super) fn winner(&self) -> Option<&Claimant> {
         self.claimants.get(self.winner).filter(|_| self.is_merging())
+    }
+
+    pub fn winning_program(&self) -> ProgramName {
+        self.winner().map(|it| it.program.clone()).unwrap_or_default()
     }
 
     /// Itself, and the port of each program that claims it.
