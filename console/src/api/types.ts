@@ -168,6 +168,7 @@ export type Preview = {
   not_current?: string;
   refusal: string | null;
   diff: string[];
+  removed?: string[];
   grid_files: string[];
   differences: Comparison["differences"];
   summary: string[];

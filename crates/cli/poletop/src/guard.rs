@@ -127,7 +127,7 @@ fn lines(preview: &Preview) -> Vec<String> {
         return preview.summary.clone();
     }
     let mut lines = preview.diff.iter().map(|line| line.replace('\t', "    ")).collect::<Vec<_>>();
-    if lines.is_empty() {
+    if lines.is_empty() && preview.removed.is_empty() {
         lines.push("The program's text stays the same.".to_owned());
     }
     if !preview.grid_files.is_empty() {

@@ -20,7 +20,7 @@ pub struct DroppedOutput {
     /// That of its devices.
     pub table: String,
     pub columns: Vec<String>,
-    /// The deploy that dropped it.
+    /// The last change that dropped it anywhere.
     pub since: Revision,
     /// As it was declared.
     pub stop: Stop,
@@ -34,6 +34,8 @@ pub struct LeftDevice {
     pub site: SiteId,
     /// As it was declared. An override may keep the device from it.
     pub failsafe: Number,
+    /// The change that dropped it here.
+    pub since: Revision,
 }
 
 impl DroppedOutput {
@@ -114,7 +116,7 @@ impl Placing<'_> {
         let planned = scopes.all().take_while(|_| self.may_be_claimed).flat_map(|scope| &scope.plan.parts);
         let claimed = FxHashSet::from_iter(planned.flat_map(|part| part.outputs()).map(|it| (&*it.name, &it.device)));
         let by_id = BTreeMap::from_iter((0..site_list.controllers.len() as Site).map(|it| (site_list.site_id(it), it)));
-        for &DroppedOutput { ref name, ref table, since, stop, ref devices, .. } in self.outputs.iter().copied() {
+        for &DroppedOutput { ref name, ref table, stop, ref devices, .. } in self.outputs.iter().copied() {
             let Some((sheet, id)) = grid.sheets.get(table).and_then(|it| Some((it, it.column("id")?))) else {
                 continue;
             };
@@ -130,7 +132,12 @@ impl Placing<'_> {
                 let site = *sites.entry(NodeId::of(&gateway)).or_insert_with(otherwise);
                 let kind = OutputKind::Leased { failsafe: left.failsafe, take: None, stop };
                 let output = Output { device, name: name.clone(), kind, awaits_reports: false };
-                by_site.entry(site).or_default().entry(gateway.into()).or_default().push(Dropped { output, since });
+                by_site
+                    .entry(site)
+                    .or_default()
+                    .entry(gateway.into())
+                    .or_default()
+                    .push(Dropped { output, since: left.since });
             }
         }
         by_site

@@ -48,7 +48,7 @@ pub struct Atlas {
     topology: OnceLock<Result<Topology, Diagnostics>>,
     snapshot: Option<Snapshot>,
     unwritable: OnceLock<FxHashSet<Port>>,
-    /// The outputs that an earlier program set, and that nothing writes now.
+    /// The outputs that were set earlier, and that nothing writes now, if only at some devices.
     pub dropped: Vec<Arc<DroppedOutput>>,
 }
 
@@ -254,18 +254,24 @@ impl Atlas {
 
     /// A device that has since left the grid model is left out. One whose site has left is shown with the first.
     fn add_dropped(&mut self, output: &Arc<DroppedOutput>) {
-        if self.program.relations.iter().any(|it| it.has_setpoints() && it.name == output.name) {
+        let setters = Vec::from_iter(self.programs.iter().filter(|it| it.output(&output.name).is_some()));
+        if setters.iter().any(|it| it.name.is_main()) {
             return;
         }
+        let sites = (0..self.sites.len()).take_while(|_| !setters.is_empty());
+        let planned = self.outputs(sites).filter(|(.., it)| *it.port.0 == output.name);
+        let claimed = FxHashSet::from_iter(planned.map(|(.., it)| it.port.1.clone()));
         let Some((sheet, id)) = self.deployed.sheets.get(&output.table).and_then(|it| Some((it, it.column("id")?)))
         else {
             return;
         };
         let present: FxHashSet<&str> = (0..sheet.row_count()).map(|row| sheet.cell(row, id)).collect();
         let name: Arc<str> = output.name.as_str().into();
-        for device in output.devices.iter().filter(|device| present.contains(&*device.id)) {
+        for device in
+            output.devices.iter().filter(|device| present.contains(&*device.id) && !claimed.contains(&device.id))
+        {
             let (value, site) = (device.failsafe.to_f64(), self.index_of(device.site).unwrap_or(0));
-            let setpoint = Setpoint { value, source: Source::Dropped, version: 0, revision: output.since.0 };
+            let setpoint = Setpoint { value, source: Source::Dropped, version: 0, revision: device.since.0 };
             self.sites[site].dropped.push(((name.clone(), device.id.clone()), setpoint));
         }
         self.dropped.push(output.clone());

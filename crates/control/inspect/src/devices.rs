@@ -81,7 +81,11 @@ impl Inspector {
         let readings = those(|it| it.kind.is_input()).map(|id| readings_table(program, id, picture, devices, &live));
         let setpoints = those(|it| it.kind.is_output() && it.has_setpoints())
             .map(|id| setpoints_table(program, id, picture, devices));
-        let dropped = atlas.dropped.iter().map(|it| dropped_table(picture, it, false, |id| is_wanted(&it.table, id)).0);
+        let dropped = atlas
+            .dropped
+            .iter()
+            .filter(|it| program.output(&it.name).is_none())
+            .map(|it| dropped_table(picture, it, false, |id| is_wanted(&it.table, id)).0);
         let table_of = |it: &Relation| Some((it.name.clone(), program.relations[it.device_table()?].name.clone()));
         let tables =
             program.relations.iter().filter(|it| it.has_setpoints() || it.kind.is_input()).filter_map(table_of);

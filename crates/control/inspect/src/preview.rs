@@ -24,9 +24,11 @@ const MANY: usize = 20;
 impl Inspector {
     pub fn preview(&self, snapshot: &Snapshot, change: Change) -> Result<Preview, Error> {
         let Some(replaces) = snapshot.deploys().next_back() else {
-            let first =
-                if let Change::Deploy { program: Some(text), .. } = &change { text.checked().ok() } else { None };
-            return Ok(Preview { summary: times([None, first.as_ref()]), ..Preview::default() });
+            let first = change.texts().into_iter().filter_map(|text| text.checked().ok());
+            return Ok(Preview {
+                summary: first.flat_map(|it| times([None, Some(&it)])).collect(),
+                ..Preview::default()
+            });
         };
         let (replaces, names) = (Some(replaces.0), snapshot.programs_of(&change));
         let is_promotion = matches!(change, Change::Promote { .. });
@@ -49,7 +51,7 @@ impl Inspector {
             grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, grid) },
             ..Preview::default()
         };
-        if let [name] = &names[..] {
+        for name in &names {
             preview.tell_of_the_others(name, [snapshot, &after], is_unnamed);
         }
         for name in names.iter().filter(|name| texts(name)[0] != texts(name)[1]) {
@@ -110,7 +112,7 @@ impl Inspector {
                 preview.summary.push(format!("{}: its effect on {unknown} is not known.", effect.output));
             }
         }
-        preview.summary.extend(missing(&both[1], &live[1]).into_iter().map(|(input, count)| {
+        preview.summary.extend(missing(&both[1], &live[1], None).into_iter().map(|(input, count)| {
             format!("It was judged without {} of {input}, which could not be had.", counted(count, "reading"))
         }));
         if !freshness.unheard.is_empty() {
@@ -146,11 +148,12 @@ fn times([before, after]: [Option<&Program>; 2]) -> Vec<String> {
 impl Preview {
     /// Says how a change of one program stands to the rest. Whoever gives a rollback no name may mean the last deploy of any.
     fn tell_of_the_others(&mut self, name: &ProgramName, [now, after]: [&Snapshot; 2], is_unnamed_rollback: bool) {
-        let others = now.programs().in_force().map(|(other, ..)| other).filter(|&other| other != name).join(", ");
+        let others = after.programs().in_force().map(|(other, ..)| other).filter(|&other| other != name).join(", ");
         match [now, after].map(|it| it.programs().text_of(name).is_some()) {
             [false, _] => self.summary.push(format!("The program {name} is new, and would run beside {others}.")),
             [_, false] => {
                 self.is_large = true;
+                self.removed.push(name.to_string());
                 self.summary
                     .push(format!("The program {name} would be removed, with its fail-safes, leaving {others}."));
             }
@@ -169,11 +172,11 @@ impl Preview {
     }
 }
 
-/// A program that is not in force has no text.
+/// A program that is not in force has no text. A removal is told in a sentence, and not line by line.
 fn diff(texts: [Option<&ProgramText>; 2]) -> Vec<String> {
     let none = ProgramText { name: "(not in force)".to_owned(), text: String::new() };
     let [old, new] = texts.map(|text| text.unwrap_or(&none));
-    if old.text == new.text {
+    if old.text == new.text || texts[1].is_none() {
         return Vec::new();
     }
     let input = InternedInput::new(old.text.as_str(), new.text.as_str());

@@ -64,7 +64,7 @@ impl Inspector {
             fingerprint: shadow.text.fingerprint(),
             outputs: totals(&pairs),
             differences: largest_differences(pairs, most.unwrap_or(LISTED)),
-            missing_readings: missing(&sides.both()[1], &live[1]),
+            missing_readings: missing(&sides.both()[1], &live[1], Some(&name)),
             freshness,
         })
     }
@@ -294,10 +294,10 @@ pub fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
     differences
 }
 
-/// By input, the most readings that any of the programs lacks.
-pub fn missing(side: &Side, live: &[Live]) -> BTreeMap<String, usize> {
+/// By input, the most readings that any of the programs lacks, or `only` one.
+pub fn missing(side: &Side, live: &[Live], only: Option<&ProgramName>) -> BTreeMap<String, usize> {
     let mut all = BTreeMap::new();
-    for (prepared, live) in side.iter().zip(live) {
+    for (prepared, live) in side.iter().zip(live).filter(|(it, _)| only.is_none_or(|name| it.program().name == *name)) {
         for (id, input) in prepared.program().relations.iter().enumerate().filter(|(_, it)| it.kind.is_input()) {
             let most: &mut usize = all.entry(input.name.clone()).or_default();
             *most = (prepared.devices(id).count() - live.readings.get(&id).map_or(0, Vec::len)).max(*most);

@@ -104,6 +104,7 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
         .iter()
         .filter(|it| it.relation == id)
         .map(|it| it.site)
+        .chain(picture.world.sites_that_dropped(|port| *port.0 == output.name))
         .unique()
         .flat_map(|site| picture.setpoints(site));
     let in_force: FxHashMap<_, _> =

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::RetiredKeys;
+use crate::ledger::listed;
 use crate::text::printable;
 
 /// Of a change's statement, which the history keeps. Files are not in it, so this limits names and single rows.
@@ -49,6 +50,9 @@ pub enum Change {
     /// is `main`. The facts that operators have put or deleted stay so.
     Deploy {
         program: Option<ProgramText>,
+        /// More programs, in the same revision. That is how to change a declaration which they share.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        beside: Vec<ProgramText>,
         /// The text of each CSV file, by its name without `.csv`.
         grid: Option<BTreeMap<String, String>>,
         /// Save it even if the boards that the grid declares cannot keep the promises with its plan.
@@ -335,7 +339,26 @@ impl Change {
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
         let (insist, leave, based_on, shelve) = (false, Leave::new(), None, Vec::new());
-        Change::Deploy { program, grid: grid.map(files), insist, leave, based_on, shelve }
+        Change::Deploy { program, beside: Vec::new(), grid: grid.map(files), insist, leave, based_on, shelve }
+    }
+
+    /// Of all these programs, as one revision.
+    pub fn deploy_all(programs: Vec<ProgramText>, grid: Option<&Grid>) -> Change {
+        let mut programs = programs.into_iter();
+        let mut change = Change::deploy(programs.next(), grid);
+        if let Change::Deploy { beside, .. } = &mut change {
+            beside.extend(programs);
+        }
+        change
+    }
+
+    /// Those of the programs that it deploys, or stores as a shadow.
+    pub fn texts(&self) -> Vec<&ProgramText> {
+        match self {
+            Change::Deploy { program, beside, .. } => program.iter().chain(beside).collect(),
+            Change::Shadow { program } => vec![program],
+            _ => Vec::new(),
+        }
     }
 
     pub fn patch_grid(put: BTreeMap<String, String>, delete: BTreeMap<String, String>) -> Change {
@@ -467,7 +490,7 @@ impl Change {
         let at_most = |what, bytes, limit| {
             if bytes <= limit { Ok(()) } else { Err(format!("{what} may have {limit} bytes, and this has {bytes}")) }
         };
-        if let Change::Deploy { program: Some(program), .. } | Change::Shadow { program } = self {
+        for program in self.texts() {
             at_most("a program", program.text.len(), MAX_PROGRAM_BYTES)?;
         }
         at_most("apart from its files, a change", self.statement("").len(), MAX_STATEMENT_BYTES)
@@ -502,7 +525,8 @@ impl Change {
         let hashes =
             |files: &BTreeMap<String, String>| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect();
         let change = match self {
-            Change::Deploy { program, grid, insist, leave, based_on, shelve } => Change::Deploy {
+            Change::Deploy { program, beside, grid, insist, leave, based_on, shelve } => Change::Deploy {
+                beside: beside.iter().map(digest).collect(),
                 based_on: *based_on,
                 shelve: shelve.clone(),
                 leave: leave.clone(),
@@ -550,33 +574,34 @@ impl Change {
 /// Always one line, whatever the operator has put in it.
 impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.in_words(self.program_named().as_ref()))
+        f.write_str(&self.in_words(&self.programs_named()))
     }
 }
 
 impl Change {
-    /// The program that it names, itself or in its text. A promotion names only a fingerprint.
-    pub fn program_named(&self) -> Option<ProgramName> {
+    /// Those that it names, itself or in its texts. A promotion names only a fingerprint.
+    pub fn programs_named(&self) -> Vec<ProgramName> {
         match self {
-            Change::Deploy { program: Some(text), .. } | Change::Shadow { program: text } => Some(text.program()),
-            Change::Rollback { program, .. } | Change::Drop { program } => program.clone(),
-            Change::Remove { program, .. } => Some(program.clone()),
-            _ => None,
+            Change::Rollback { program, .. } | Change::Drop { program } => Vec::from_iter(program.clone()),
+            Change::Remove { program, .. } => vec![program.clone()],
+            _ => self.texts().into_iter().map(ProgramText::program).collect(),
         }
     }
 
-    /// As in `[market] deploy market.rules`. The name `main` is left out, unless that is being removed.
-    pub(crate) fn in_words(&self, program: Option<&ProgramName>) -> String {
-        let shown = program.filter(|name| !name.is_main() || matches!(self, Change::Remove { .. }));
-        let label = shown.map(|name| format!("[{name}] ")).unwrap_or_default();
+    /// As in `[market] deploy market.rules`. The name `main` by itself is left out, unless that is being removed.
+    pub(crate) fn in_words(&self, programs: &[ProgramName]) -> String {
+        let is_shown = programs.iter().any(|name| !name.is_main() || matches!(self, Change::Remove { .. }));
+        let label = if is_shown { format!("[{}] ", listed(programs)) } else { String::new() };
         printable(&format!("{label}{}", fmt::from_fn(|f| self.describe(f))))
     }
 
     fn describe(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Change::Deploy { program: None, .. } => write!(f, "deploy a grid model"),
-            Change::Deploy { program: Some(program), grid: None, .. } => write!(f, "deploy {}", program.name),
-            Change::Deploy { program: Some(program), .. } => write!(f, "deploy {} and a grid model", program.name),
+            Change::Deploy { program, grid, .. } => {
+                let model = (grid.is_some() || program.is_none()).then_some("a grid model");
+                let all = self.texts().into_iter().map(|it| it.name.as_str()).chain(model);
+                write!(f, "deploy {}", Vec::from_iter(all).join(" and "))
+            }
             Change::Put { relation, row, for_s: None, .. } => write!(f, "put {}", spell(relation, row)),
             Change::Put { relation, row, for_s: Some(s), .. } => write!(f, "put {} for {s} s", spell(relation, row)),
             Change::PutFile { relation, name, for_s: None, .. } => write!(f, "put {relation} from {name}"),

@@ -17,9 +17,7 @@ impl Target {
         let (programs, one) =
             (&content.programs, |name: &ProgramName| Target { programs: vec![name.clone()], grid: false });
         Ok(match change {
-            Change::Deploy { program, grid, .. } => {
-                Target { programs: program.iter().map(|it| it.program()).collect(), grid: grid.is_some() }
-            }
+            Change::Deploy { grid, .. } => Target { programs: change.programs_named(), grid: grid.is_some() },
             Change::PatchGrid { .. } => Target { programs: Vec::new(), grid: true },
             Change::Rollback { program: None, grid: false, .. } => one(&programs.unnamed()?).widened(content),
             Change::Rollback { program, grid, .. } => Target { programs: Vec::from_iter(program.clone()), grid: *grid },

@@ -15,9 +15,9 @@ use crate::saving::{Consent, Saving};
 
 #[derive(clap::Args)]
 pub struct Deploy {
-    /// A .rules file. It replaces the program that it names, or `main` if it names none. Left out, the programs stay
-    #[arg(required_unless_present = "grid")]
-    program: Option<PathBuf>,
+    /// .rules files, saved together. Each replaces the program that it names, or `main` if it names none. Other programs stay
+    #[arg(required_unless_present = "grid", value_name = "PROGRAM")]
+    programs: Vec<PathBuf>,
     /// A grid folder. With no addresses, controllers keep theirs; to add one, give the copy that `poletop init` writes
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
@@ -38,19 +38,20 @@ pub struct Deploy {
 
 impl Deploy {
     pub fn run(mut self) -> anyhow::Result<ExitCode> {
-        let program = self.program.as_deref().map(read).transpose()?;
+        anyhow::ensure!(!self.shadow || self.programs.len() == 1, "give --shadow one program at a time");
+        let mut programs = self.programs.iter().map(|path| read(path)).collect::<Result<Vec<_>, _>>()?;
         let grid = self.grid.as_deref().map(crate::grid_folder::load).transpose()?;
         let grid = match grid.map(|grid| self.addressed(grid)).transpose() {
             Ok(grid) => grid,
             Err(error) => return self.saving.give_up(error),
         };
-        match program {
-            Some(program) if self.shadow => {
+        match programs.pop_if(|_| self.shadow) {
+            Some(program) => {
                 let name = program.program();
                 self.saving.save_and_show(Change::Shadow { program }, |client| compare(client, &name), shadow::lines)
             }
-            program => {
-                let change = Change::deploy(program, grid.as_ref()).insisting(self.insist);
+            None => {
+                let change = Change::deploy_all(programs, grid.as_ref()).insisting(self.insist);
                 let change = self.saving.guard(change, self.consent)?;
                 self.saving.save(change)
             }

@@ -64,7 +64,7 @@ fn is_of(name: &ProgramName, client: &Client) -> anyhow::Result<impl Fn(&Record)
             | Change::Schedule { relation, .. }
             | Change::ClearSchedule { relation },
         ) => program.as_ref().is_some_and(|program| program.relation_named(&relation).is_some()),
-        _ => record.program().is_some_and(|own| own == name),
+        _ => record.is_of(&name),
     })
 }
 

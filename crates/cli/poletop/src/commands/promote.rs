@@ -54,7 +54,7 @@ impl Promote {
             records.iter().position(|record| self.saving.id.is_some() && record.request_id() == self.saving.id);
         records.truncate(saved_at.unwrap_or(usize::MAX));
         let own = records.iter().rev().filter(|record| record.operator == client.identity().name);
-        let is_of_it = |record: &&Record| self.program.is_none() || record.program() == self.program;
+        let is_of_it = |record: &&Record| self.program.as_ref().is_none_or(|name| record.is_of(name));
         own.filter(is_of_it).find_map(|record| Change::shadow_stored_by(&record.statement)).context(
             "you have stored no shadow program lately, so name the one that you reviewed: `poletop promote FILE`, or \
              the command that `poletop shadow` ends with",

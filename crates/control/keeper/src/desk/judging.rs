@@ -191,7 +191,7 @@ impl Keeper {
                 Change::delete(relation.clone(), row.clone()).to_string()
             }
             Change::Restore { .. } => change.to_string(),
-            _ => change.in_words(Target::of(change, &self.ahead().content).unwrap_or_default().programs.first()),
+            _ => change.in_words(&Target::of(change, &self.ahead().content).unwrap_or_default().programs),
         }
     }
 
@@ -209,6 +209,7 @@ impl Keeper {
             slices,
             warnings,
             warned,
+            left,
             unfit: _,
             is_afresh: _,
             gained_by_overrides: _,
@@ -225,7 +226,7 @@ impl Keeper {
         }
         let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
         let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
-        let saving = Saving { roster, changes, lineage, keepers, warned };
+        let saving = Saving { roster, changes, lineage, keepers, warned, left };
         self.propose_for(answers, Step::Save(Box::new(saving)), slices);
     }
 

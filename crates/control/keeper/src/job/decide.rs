@@ -9,10 +9,10 @@ use poletop_plan::{Contact, KeyGeneration, ProgramName, Revision, SignedRevocati
 
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
-use crate::ledger::{Content, Edit, Fact, GridModel, listed};
+use crate::ledger::{Content, Edit, Fact, GridModel, NewTexts, listed};
 use crate::overrides::Outline;
 use crate::target::Target;
-use crate::{Change, ProgramText, Request, signing_again, spell};
+use crate::{Change, ProgramText, Request, remits, signing_again, spell};
 
 /// How a delete names the grid model's own row.
 const OF_THE_MODEL: Revision = Revision(0);
@@ -37,7 +37,10 @@ impl Judge<'_> {
         if let Some(base) = based_on {
             self.check_base(base, target.clone())?;
         }
-        let edit = self.edit_for(request, target)?;
+        let (is_limited, edit) = (request.remit.is_some(), self.edit_for(request, target)?);
+        if is_limited {
+            remits::check_topology(self.content, &edit, self.revision)?;
+        }
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::stranding::check(self.content, &deploy, self.revision)?;
@@ -62,15 +65,24 @@ impl Judge<'_> {
     fn edit_for(&self, request: Request, target: Target) -> Result<Edit, Diagnostics> {
         let (content, Request { id, change, signature, operator: author, .. }) = (self.content, request);
         match change {
+            Change::Deploy { program: None, beside, .. } if !beside.is_empty() => refuse("`beside` needs a `program`"),
             Change::Deploy { program: None, grid: None, .. } => {
                 refuse("a deploy needs a program, a grid model, or both")
             }
             Change::Deploy { program: None, .. } if content.deploys.is_empty() => {
                 refuse("the first deploy needs a program")
             }
-            Change::Deploy { program, grid, .. } => {
-                program.iter().try_for_each(|program| self.check_alone(program))?;
-                let programs = program.into_iter().map(|text| (text.program(), Some(Arc::new(text)))).collect();
+            Change::Deploy { program, beside, grid, .. } => {
+                let mut programs = NewTexts::new();
+                for text in program.into_iter().chain(beside) {
+                    self.check_alone(&text)?;
+                    if let Some(Some(other)) = programs.insert(text.program(), Some(Arc::new(text))) {
+                        return refuse(format!(
+                            "two of these are the program {}: give each a `program` line",
+                            other.program()
+                        ));
+                    }
+                }
                 Ok(match (content.model(), grid) {
                     (Some(old), Some(new)) => Edit::Remodel { programs, patch: Arc::new(old.patch_to_texts(&new)) },
                     (_, files) => Edit::Deploy { programs, model: files.map(GridModel::new).map(Arc::new) },

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::leave::{self, Leave, UNWRITTEN};
-use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, Relation, Take, counted};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, Relation, Role, Take, counted};
 use poletop_plan::Revision;
 
 use super::compile;
@@ -32,7 +32,14 @@ pub(super) fn settle(before: &Content, deploy: Edit, revision: Revision, leave: 
         return Err(Diagnostics(refusals));
     }
     // It may next be dropped as a `hold` output, which has no fail-safe to return to.
-    let restored = before.dropped.values().filter(|it| it.is_set_by(&new));
+    let has_every_device = |left: &DroppedOutput, program: &Program| {
+        left.is_set_by(program)
+            && (program.name.is_main() || program.output(&left.name).is_some_and(|it| it.role == Role::Hold))
+    };
+    let restored = before
+        .dropped
+        .values()
+        .filter(|it| after.programs.checked().iter().any(|program| has_every_device(it, program)));
     let mut dropped =
         Vec::from_iter(restored.map(|it| Arc::new(DroppedOutput { devices: Vec::new(), ..(**it).clone() })));
     dropped.extend(last_failsafes(before, &Vec::from_iter(unwritten.into_values()), revision)?);
@@ -109,7 +116,7 @@ fn last_failsafes(
             let planned = slice.parts.iter().flat_map(|part| part.outputs());
             for it in planned.filter(|it| *it.name == name && !never_written.contains(&*it.device.id)) {
                 let (id, site) = (it.device.id.clone(), slice.label.site);
-                devices.extend(it.kind.failsafe().map(|failsafe| LeftDevice { id, site, failsafe }));
+                devices.extend(it.kind.failsafe().map(|failsafe| LeftDevice { id, site, failsafe, since }));
             }
         }
         // Where several programs had claimed a device, it stays at the tightest of their fail-safes.
@@ -121,5 +128,5 @@ fn last_failsafes(
         let columns = output.columns.iter().map(|column| column.name.clone()).collect();
         Arc::new(DroppedOutput { name, table, columns, since, stop: output.stop, devices })
     };
-    Ok(outputs.iter().map(describe).collect())
+    Ok(outputs.iter().map(describe).filter(|it| !it.devices.is_empty()).collect())
 }

@@ -16,12 +16,14 @@ mod stopping;
 mod stranding;
 mod transfer;
 mod trial;
+mod unclaimed;
 mod undoing;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::{Options, Plan};
+use poletop_language::leave::is_unwritten;
 use poletop_language::{Diagnostics, Model, Program};
 use poletop_plan::{Contact, OperatorRevocation, ProgramName, Revision, SealedSlice, Slice};
 use serde::{Deserialize, Serialize};
@@ -38,8 +40,9 @@ pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
 pub use self::trial::check_central_run;
 use self::trial::{Trials, is_remade};
+use self::unclaimed::Claims;
 use crate::footprint::Size;
-use crate::ledger::{Content, Edit, LineageChange};
+use crate::ledger::{Content, DroppedOutput, Edit, LineageChange};
 use crate::overrides::{Outline, growth};
 use crate::signing_again::{from_hex, sign_those_of_operators};
 use crate::{Change, Request, Seal};
@@ -139,6 +142,8 @@ pub(crate) struct Product {
     pub warnings: String,
     /// For a deploy, the titles of all its warnings, old and new.
     pub warned: Vec<String>,
+    /// The devices that lose their last claims.
+    pub left: Vec<DroppedOutput>,
     /// For a deploy, the pieces that overrides will gain by it.
     pub gained_by_overrides: Size,
     /// It is a deploy that could loosen a stop, and was judged while none was in force.
@@ -203,8 +208,16 @@ impl Job {
                     sign_those_of_operators(&mut self.operator_revocations, &from_hex(signatures));
                 }
                 let must_fit = changes.iter().any(|request| request.change.must_fit());
+                let terms = changes.first().and_then(|request| request.change.terms());
                 let product = self.decide(changes).and_then(|edits| self.produce_most(&edits, planner));
-                product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
+                product.and_then(|it| {
+                    let is_unasked = |output: &&DroppedOutput| {
+                        terms.as_ref().is_some_and(|it| !is_unwritten(&it.leave, &output.name))
+                    };
+                    let mut refusals = Diagnostics(it.left.iter().filter(is_unasked).map(unclaimed::refusal).collect());
+                    refusals.0.extend(it.unfit.0.iter().filter(|_| must_fit).cloned());
+                    if refusals.is_empty() { Ok(it) } else { Err(refusals) }
+                })
             }
             Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
             Task::Replan => self.produce(&[Edit::Replan], planner),
@@ -266,9 +279,11 @@ impl Job {
             // These must be saved even if this keeper could not compile what is in force.
             [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {
+                let claims = Claims::before(edits, [&self.content, &content], planner);
                 let ((overview, model), options) = (content.open()?, options(&content));
                 let grid = planner.sheets.apply(&overview, model, &content.facts)?;
-                let programs = &content.programs.linked()?.programs;
+                let catalogue = content.programs.clone();
+                let programs = &catalogue.linked()?.programs;
                 let trials = Trials::of(edits, &grid, &self.content, &content);
                 let of_a_batch = |program: &ProgramName, model: &Model| {
                     trials.weigh(program, model);
@@ -278,13 +293,18 @@ impl Job {
                     || planner.compiler.plan_all(programs, &grid, &options, &of_a_batch),
                     || trials.verdict(),
                 );
-                let (plan, mut blindness) = (plan?, String::new());
+                let (mut plan, mut blindness) = (plan?, String::new());
                 if let Err(errors) = trials.verdict() {
                     if !self.may_blind(edits) {
                         return Err(errors);
                     }
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
+                }
+                product.left = claims.map(|claims| claims.lost_in(plan, &content, &grid)).unwrap_or_default();
+                if !product.left.is_empty() {
+                    product.left.iter().for_each(|output| content.leave(output.clone()));
+                    plan = planner.compiler.plan_all(programs, &grid, &self::options(&content), &|_, _| Ok(()))?;
                 }
                 if stopping::could_loosen(edits, &self.content, programs) {
                     product.assumes_no_stop = !self.has_a_stop;
@@ -315,7 +335,13 @@ impl Job {
                 }
                 product.slices = Some(sealed);
                 if edits.iter().any(Edit::is_deploy) {
-                    product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
+                    product.warned = plan
+                        .warnings
+                        .0
+                        .iter()
+                        .chain(&programs.warnings.0)
+                        .map(|warning| warning.title.clone())
+                        .collect();
                     product.warnings = self.news(plan.warnings.clone(), &content);
                 } else {
                     let mut warnings = plan.warnings.clone();
@@ -331,6 +357,9 @@ impl Job {
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;
+                product
+                    .warnings
+                    .extend(product.left.iter().map(|it| format!("warning: {}\n", unclaimed::in_words(it))));
                 let is_untried =
                     |it: &Program| poletop_compiler::has_a_sort(it) && is_remade(it, &self.content, &content);
                 if edits.iter().any(Edit::is_rollback) && programs.iter().any(is_untried) {
@@ -355,6 +384,7 @@ impl Job {
 
     /// The same warnings after each change would only teach operators to ignore them.
     fn news(&self, mut warnings: Diagnostics, content: &Content) -> String {
+        warnings.0.extend(content.programs.linked().iter().flat_map(|it| it.programs.warnings.0.clone()));
         warnings.0.retain(|warning| !self.warned.contains(&warning.title));
         warnings.0.extend(departures(&self.content, content));
         warnings.to_string()

@@ -33,7 +33,7 @@ pub struct Content {
     pub patched: Arc<[PatchedRow]>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Facts,
-    /// By name. An entry means nothing while the program in force sets that output again.
+    /// By name. An entry means nothing for a device while some program claims that.
     pub dropped: BTreeMap<String, Arc<DroppedOutput>>,
     pub dropped_states: Drops,
     /// As operators have named them. The seats follow.
@@ -82,7 +82,7 @@ pub enum Edit {
         deploy: Box<Edit>,
         /// Added to the end of the program that it deploys.
         rules: String,
-        /// Each replaces any of its name. One with no devices is forgotten.
+        /// Each adds to any of its name, which one with no devices ends.
         dropped: Vec<Arc<DroppedOutput>>,
     },
     /// Of the program with this name.
@@ -179,7 +179,7 @@ impl Content {
         if edit.changes_the_plan() {
             self.planned = revision;
         }
-        if self.could_be_switched_by(&edit) {
+        if self.changes_a_fact(&edit, |fact| self.programs.checked().iter().any(|it| it.switches_by(fact))) {
             self.switched = revision;
         }
         let model_in_force = self.deploys.last().map(|deploy| deploy.model).unwrap_or_default();
@@ -207,8 +207,12 @@ impl Content {
             Edit::Leaving { deploy, rules, dropped } => {
                 self.edit(*deploy, revision);
                 self.programs.append(revision, &rules);
-                self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
-                self.dropped.retain(|_, output| !output.devices.is_empty());
+                for output in dropped {
+                    match output.devices.is_empty() {
+                        true => drop(self.dropped.remove(&output.name)),
+                        false => self.leave(Arc::unwrap_or_clone(output)),
+                    }
+                }
             }
             Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
             Edit::Release(_) | Edit::Settle { .. } => {}
@@ -238,17 +242,26 @@ impl Content {
         }
     }
 
-    fn could_be_switched_by(&self, edit: &Edit) -> bool {
-        let switches_by = |fact: &str| self.programs.checked().iter().any(|it| it.switches_by(fact));
+    /// Whether the edit is of the rows of such a fact.
+    pub fn changes_a_fact(&self, edit: &Edit, is_such: impl Fn(&str) -> bool) -> bool {
         match edit {
-            Edit::Put(rows) => rows.first().is_some_and(|row| switches_by(&row.relation)),
-            Edit::Lift { relation, .. } => switches_by(relation),
-            Edit::Delete { delete, .. } => switches_by(&delete.relation),
+            Edit::Put(rows) => rows.first().is_some_and(|row| is_such(&row.relation)),
+            Edit::Lift { relation, .. } => is_such(relation),
+            Edit::Delete { delete, .. } => is_such(&delete.relation),
             Edit::End(ended) => {
-                self.facts.lifetimes().any(|(_, it)| ended.contains(&it.revision) && switches_by(&it.relation))
+                self.facts.lifetimes().any(|(_, it)| ended.contains(&it.revision) && is_such(&it.relation))
             }
             _ => false,
         }
+    }
+
+    /// Adds these devices to those that the output has left before.
+    pub fn leave(&mut self, mut output: DroppedOutput) {
+        let (known, new) =
+            (self.dropped.get(&output.name), BTreeSet::from_iter(output.devices.iter().map(|it| it.id.clone())));
+        let earlier = known.filter(|it| it.table == output.table).into_iter().flat_map(|it| &it.devices);
+        output.devices.extend(earlier.filter(|it| !new.contains(&it.id)).cloned());
+        self.dropped.insert(output.name.clone(), Arc::new(output));
     }
 
     /// The last revision that could change which devices belong to a row: a deploy, or a switching.

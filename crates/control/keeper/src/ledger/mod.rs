@@ -166,6 +166,8 @@ pub struct Saving {
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
     pub warned: Vec<String>,
+    /// The devices that have lost their last claims.
+    pub left: Vec<DroppedOutput>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -313,7 +315,7 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
+    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned, left }: Saving) {
         let had_a_loss = self.loss.is_some();
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
@@ -341,6 +343,7 @@ impl Ledger {
         }
         let content = Arc::make_mut(&mut self.content);
         content.keepers = keepers;
+        left.into_iter().for_each(|output| content.leave(output));
         lineage.apply(Arc::make_mut(&mut content.lineage));
         if let Some(change) = roster {
             self.roster.apply(change, content.planned);

@@ -104,15 +104,15 @@ impl Record {
         serde_json::from_str::<(String, serde::de::IgnoredAny)>(&self.statement).ok().map(|(id, _)| id)
     }
 
-    /// The program whose text or shadow it changed, if it is of just one.
-    pub fn program(&self) -> Option<ProgramName> {
-        if let Some((name, _)) = self.what.strip_prefix('[').and_then(|rest| rest.split_once("] ")) {
-            return name.parse().ok();
+    /// Whether it changed this program's text or shadow, otherwise than by a restore.
+    pub fn is_of(&self, program: &ProgramName) -> bool {
+        if let Some((names, _)) = self.what.strip_prefix('[').and_then(|rest| rest.split_once("] ")) {
+            return names.split(", ").any(|name| name == program.as_str());
         }
-        let (_, change) = serde_json::from_str::<(String, Change)>(&self.statement).ok()?;
-        let is_of_main = change.program_named().is_some()
-            || matches!(change, Change::Promote { .. } | Change::Drop { .. } | Change::Rollback { grid: false, .. });
-        is_of_main.then_some(ProgramName::MAIN)
+        let Ok((_, change)) = serde_json::from_str::<(String, Change)>(&self.statement) else { return false };
+        let names_none =
+            matches!(change, Change::Promote { .. } | Change::Drop { .. } | Change::Rollback { grid: false, .. });
+        program.is_main() && (names_none || !change.programs_named().is_empty())
     }
 
     /// Whether it stands for changes that the keepers have lost.

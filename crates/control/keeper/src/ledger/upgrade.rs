@@ -108,7 +108,12 @@ fn content(old: old::Content, dropped_states: Drops) -> Option<Content> {
 
 fn dropped(old::DroppedOutput { name, table, columns, since, devices }: old::DroppedOutput) -> Option<DroppedOutput> {
     let devices = all(devices, |(id, home, failsafe)| {
-        Some(LeftDevice { id: id.into(), site: node(home).home_site(), failsafe: number(failsafe)? })
+        Some(LeftDevice {
+            id: id.into(),
+            site: node(home).home_site(),
+            failsafe: number(failsafe)?,
+            since: Revision(since),
+        })
     })?;
     Some(DroppedOutput { name, table, columns, since: Revision(since), stop: Default::default(), devices })
 }

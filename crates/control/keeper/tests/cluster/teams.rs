@@ -113,8 +113,8 @@ fn each_program_has_its_own_shadow() {
     assert_eq!(cluster.files(), "curtail backstop-3 market-4 thermal-5");
     let now = cluster.read();
     assert!(now.programs().shadows.keys().eq([&name("market")]));
-    let programs = Vec::from_iter(now.history().map(|record| record.program().unwrap().to_string()));
-    assert_eq!(programs.join(" "), "main market thermal market thermal backstop thermal backstop");
+    let revisions = |program| Vec::from_iter(now.history().filter(|it| it.is_of(&name(program))).map(|it| it.revision));
+    assert_eq!(["main", "market", "thermal", "backstop"].map(revisions), [&[1][..], &[2, 4], &[3, 5, 7], &[6, 8]]);
 }
 
 #[test]
@@ -273,4 +273,91 @@ fn a_key_that_is_limited_to_the_only_program_cannot_roll_the_grid_back_with_it()
     assert!(matches!(&answer, Answer::Refused { reason } if reason.contains("the grid model")), "{answer:?}");
     assert!(matches!(cluster.try_within("program:main", roll_back("main")), Answer::Saved { .. }));
     assert_eq!((&*cluster.files(), cluster.has_a_note()), ("curtail", true));
+}
+
+#[test]
+fn a_limited_key_cannot_change_which_feeder_a_device_is_on() {
+    let mut cluster = Cluster::of_three_teams();
+    let moved = text("market", 4)
+        + " table feeder(id; controller) at controller. view on(bus, feeder) topology. on(B, \"f1\") if bus(B, _).";
+    let answer = cluster.try_within("program:market", deploy("moved.rules", &moved));
+    assert!(matches!(&answer, Answer::Refused { reason } if reason.contains("`topology`")), "{answer:?}");
+    cluster.save(deploy("moved.rules", &moved));
+    let answer = cluster.try_within("program:market", deploy("lower.rules", &moved.replace("(I, 4)", "(I, 3)")));
+    assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+}
+
+#[test]
+fn programs_change_a_declaration_that_they_share_in_one_deploy() {
+    let mut cluster = Cluster::of(3);
+    let sharing = |name: &str, ty: &str| {
+        program(&format!("{name}.rules"), &format!("{} fact price(; cents: {ty}) everywhere.", text(name, 4)))
+    };
+    let both = |ty| Change::deploy_all(vec![sharing("market", ty), sharing("thermal", ty)], None);
+    cluster.save(both("number"));
+    cluster
+        .assert_refuses(Change::deploy(Some(sharing("market", "0..99")), None), "declare the fact `price` differently");
+    let answer = cluster.try_within("program:market", both("0..99"));
+    assert!(matches!(&answer, Answer::Refused { reason } if reason.contains("the program thermal")), "{answer:?}");
+    cluster.save(both("0..99"));
+    assert_eq!(cluster.history()[2], "[market, thermal] deploy market.rules and thermal.rules");
+    cluster.assert_refuses(Change::deploy_all(vec![sharing("market", "0..99"); 2], None), "two of these");
+}
+
+#[test]
+fn a_device_that_loses_its_last_claim_stays_in_the_plan_at_its_failsafe() {
+    let mut cluster = Cluster::of(3);
+    let enrolled = text("market", 4).replace("(I, 2) if inverter(I, _, _)", "(I, 2) if enrolled(I)");
+    cluster.save(deploy("market.rules", &format!("{enrolled} fact enrolled(inverter) at inverter.")));
+    cluster.save(put("enrolled inverter=f1i0"));
+    cluster.save(put("enrolled inverter=f1i1"));
+    let left = |cluster: &mut Cluster| {
+        cluster.settle(3);
+        let slices = cluster.plans.values().next_back().unwrap().iter().map(|it| it.open().unwrap());
+        let dropped = slices.flat_map(|it| it.dropped.into_values().flatten());
+        let each = dropped
+            .map(|it| (it.output.device.id.to_string(), (it.output.kind.failsafe().unwrap().to_f64(), it.since.0)));
+        let all = std::collections::BTreeMap::from_iter(each);
+        ["f1i0", "f1i1", "f1i2"].map(|id| all.get(id).copied())
+    };
+    let removal = Change::remove(name("main")).shelving_all();
+    cluster.assert_refuses(removal.clone(), "--leave limit=unwritten");
+    let removed = cluster.save(removal.leaving([("limit".into(), "unwritten".into())].into()));
+    assert_eq!(left(&mut cluster), [None, None, Some((1.5, removed))]);
+
+    let answer = cluster.try_change(delete("enrolled inverter=f1i0"));
+    assert!(
+        matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("f1i0, for one")),
+        "{answer:?}"
+    );
+    cluster.save(edition("market", 3).shelving_all());
+    assert_eq!(left(&mut cluster), [None; 3]);
+    cluster.save(roll_back("market").leaving([("*".into(), "unwritten".into())].into()));
+    let back = cluster.save(crate::operator::put_for("enrolled inverter=f1i2", Some(5))) - 1;
+    assert_eq!(left(&mut cluster), [Some((2.0, back)), None, None]);
+    cluster.run_for(seconds(6));
+    assert_eq!(left(&mut cluster), [Some((2.0, back)), None, Some((2.0, back + 2))]);
+
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert_eq!(left(&mut cluster), [Some((2.0, back)), None, Some((2.0, back + 2))]);
+}
+
+#[test]
+fn a_stop_holds_a_shared_output_at_the_tightest_of_its_failsafes() {
+    let mut cluster = Cluster::of(3);
+    let storing = |name: &str, failsafe: u32| {
+        let rules =
+            format!("failsafe discharge(I, {failsafe}) if inverter(I, _, _). discharge(I, 9) if inverter(I, _, _).");
+        deploy(
+            "storing.rules",
+            &format!("{} output discharge(inverter; kw: number) at inverter take min. {rules}", text(name, 4)),
+        )
+    };
+    cluster.save(storing("market", 0));
+    cluster.save(storing("thermal", 2));
+    cluster.save(Change::Stop { reason: "a fire".into() });
+    cluster.save(storing("thermal", 3));
+    cluster.assert_refuses(storing("market", 1), "would move it to 1");
+    cluster.assert_refuses(Change::remove(name("market")), "would move it to 3");
 }
