@@ -31,6 +31,22 @@ The risk is a caller that reads the overview's rules and finds none. Those that 
 
 A wrong guess: a preview at first ignored the missing readings of a program that the change leaves alone. But that program is then at its fail-safe on both sides, which hides the very change that is being previewed.
 
+## A device that loses its last claim
+
+Found by using it on real processes: with `market` left as the only program, 150 inverters stayed at a removed program's fail-safe while `status` said "setpoints at fail-safe: 0".
+The check for dropped outputs went by names, and `limit` was still set. A fact can do the same, since a named program claims what its `failsafe` rules cover.
+
+| option | why not |
+| --- | --- |
+| Require the programs to cover every device between them. | A team could not be deployed first, and the end of a timed fact cannot be refused. |
+| Record every claim as it begins. | Each fact would walk every output of the plan. |
+| Compare with the slices that the leader has. | They may be of an older revision, and a job must give the same result on any keeper. |
+
+So a job that could narrow a claim first plans what is in force, which costs a warm planner little, and then compares the slices that changed. That is only when `main` does not set the output.
+The devices that it finds join the dropped outputs, each with its own revision, and the job plans once more.
+
+The same trial showed that two programs could never change a fact that they share, since each deploy disagreed with the other's text. A deploy can now have several programs.
+
 ## Keys
 
 The limits are in the certificate, and the keeper judges each change against them.
@@ -43,8 +59,8 @@ The limits are in the certificate, and the keeper judges each change against the
 
 The role is written `limited administer`, so a release that knows nothing of limits refuses the key, where it would otherwise take it for a full one. Controllers likewise take no revocation that a limited key has signed.
 
-The list is of what is allowed, so a new kind of change is refused until someone thinks about it. Four indirect ways were found by reading each kind:
+The list is of what is allowed, so a new kind of change is refused until someone thinks about it. Five indirect ways were found by reading each kind:
 an `--at-least` override raises every program's limit; any deploy answers a loss, and so puts everyone's old programs and facts in force;
-a schedule's `drops_lost` drops other schedules' rows; and `--insist` overloads shared boards.
+a schedule's `drops_lost` drops other schedules' rows; `--insist` overloads shared boards; and a program's `topology` decides what everyone's overrides cover.
 
 **Not done.** A key does not limit which devices or outputs its program may claim. A program may also declare a fact in a way that blocks another team's later deploy.

@@ -121,3 +121,9 @@ These came with the cures of the last wrong values.
 | --- | --- |
 | `each_packet_leaves_at_once_and_alone_whatever_has_been_lost` allows questions of 9 bytes, two a second on each route. | **It allows packets that it did not,** since a narrow path cannot be found with none. Each message must still leave at once in one datagram, whose length is now checked too. |
 | The keepers' model begins the second round again for a late pledge, as the code does. | Its properties are the same, and the old rule is a planted flaw. |
+## With [programs by name](programs-by-name.md) and [causes](causes.md)
+
+| change | why it asks as much |
+| --- | --- |
+| `a_question_about_one_feeder_runs_the_reference_on_that_feeder_alone` asserts that the whole grid was not prepared. A second reader has read this. | It used to rely on that failing for want of a snapshot, which is no longer consulted. A question with no key must still prepare it. |
+| Three tests of periods from other builds expect one more byte at the end. | A period has its causes. |

@@ -207,10 +207,10 @@ const CAUSES: &str = r#"seconds = 27
 sun = 0.0
 event = [
   { at = 3, do = "sun", to = 1.0, over = 1 },
-  { at = 6.5, do = "put", relation = "dispatch", row = { share = 0.6 } },
+  { at = 6.5, do = "put", relation = "dispatch", row = { share = 0.4 } },
   { at = 9.5, do = "put", relation = "blind", row = { why = "test" } },
   { at = 12.5, do = "delete", relation = "blind", row = { why = "test" } },
-  { at = 15, do = "override", name = "works", output = "limit", at_most = 0 },
+  { at = 15, do = "override", name = "works", output = "limit", at_most = 0, on = ["substation/s1"] },
   { at = 18, do = "lift", name = "works" },
   { at = 20, do = "sun", to = 0.0, over = 1 },
 ]"#;
@@ -221,8 +221,8 @@ fn lost_energy_has_the_causes_that_the_plant_saw() {
     let shared = "table bus(id; controller) at controller. table inverter(id; bus, rated_kw: number) at bus.
         input power(inverter; kw: number, available_kw: number) at inverter.
         output limit(inverter; kw: number) at inverter take min.";
-    let main = "fact blind(why: text) everywhere. failsafe limit(I, 0.3 * R) if inverter(I, _, R).
-        limit(I, 0.8 * R) if inverter(I, _, R), power(I, _, _), not blind(_).";
+    let main = "fact blind(why: text) everywhere. failsafe limit(I, 0.2 * R) if inverter(I, _, R).
+        limit(I, 0.6 * R) if inverter(I, _, R), power(I, _, _), not blind(_).";
     let market = "fact dispatch(; share: 0..1) everywhere. failsafe limit(I, R) if inverter(I, _, R).
         limit(I, Share * R) if inverter(I, _, R), dispatch(Share).";
     fs::write(trial.path("main.rules"), format!("{shared} {main}")).unwrap();
@@ -250,8 +250,8 @@ fn lost_energy_has_the_causes_that_the_plant_saw() {
             let rated_kw = rated_kw(id).unwrap();
             let cause = match (10.0 * write.value.to_f64() / rated_kw).round() {
                 0.0 => "override,works",
-                3.0 => "failsafe,main",
-                6.0 => "program,market",
+                2.0 => "failsafe,main",
+                4.0 => "program,market",
                 _ => "program,main",
             };
             (cause, rated_kw)

@@ -68,7 +68,8 @@ fn a_program_that_comes_and_goes_leaves_the_plans_of_main_as_they_were() {
 fn a_dropped_output_stays_at_the_devices_that_no_program_claims() {
     let (programs, mut planner) = (Programs::from(team("market")), Planner::default());
     let site = poletop_plan::NodeId::of("s1a").home_site();
-    let devices = ["f2i1", "f2i2"].map(|id| LeftDevice { id: id.into(), site, failsafe: Number::ONE }).into();
+    let devices =
+        ["f2i1", "f2i2"].map(|id| LeftDevice { id: id.into(), site, failsafe: Number::ONE, since: Revision(1) }).into();
     let (name, table, columns, since, stop) =
         ("limit".into(), "inverter".into(), Vec::new(), Revision(1), <_>::default());
     let dropped = vec![Arc::new(DroppedOutput { name, table, columns, since, stop, devices })];

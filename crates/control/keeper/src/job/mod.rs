@@ -273,7 +273,9 @@ impl Job {
             [Edit::Shadow(name, Some(_))] => {
                 // It is tried as if promoted, and the plan is thrown away.
                 content.edit(Edit::Promote(name.clone()), self.revision);
-                product.warnings = self.news(compile(&content)?.warnings, &content);
+                let mut warnings = compile(&content)?.warnings;
+                warnings.0.extend(content.programs.linked()?.programs.warnings.0.iter().cloned());
+                product.warnings = self.news(warnings, &content);
             }
             [Edit::Shadow(_, None) | Edit::Settle { .. }] => {}
             // These must be saved even if this keeper could not compile what is in force.
@@ -335,14 +337,13 @@ impl Job {
                 }
                 product.slices = Some(sealed);
                 if edits.iter().any(Edit::is_deploy) {
-                    product.warned = plan
-                        .warnings
+                    let mut warnings = plan.warnings.clone();
+                    warnings.0.extend(programs.warnings.0.iter().cloned());
+                    warnings
                         .0
-                        .iter()
-                        .chain(&programs.warnings.0)
-                        .map(|warning| warning.title.clone())
-                        .collect();
-                    product.warnings = self.news(plan.warnings.clone(), &content);
+                        .extend(plan.unclaimed(programs, &grid).0.into_iter().filter(|_| content.dropped.is_empty()));
+                    product.warned = warnings.0.iter().map(|warning| warning.title.clone()).collect();
+                    product.warnings = self.news(warnings, &content);
                 } else {
                     let mut warnings = plan.warnings.clone();
                     warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
@@ -384,7 +385,6 @@ impl Job {
 
     /// The same warnings after each change would only teach operators to ignore them.
     fn news(&self, mut warnings: Diagnostics, content: &Content) -> String {
-        warnings.0.extend(content.programs.linked().iter().flat_map(|it| it.programs.warnings.0.clone()));
         warnings.0.retain(|warning| !self.warned.contains(&warning.title));
         warnings.0.extend(departures(&self.content, content));
         warnings.to_string()

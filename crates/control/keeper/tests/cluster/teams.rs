@@ -159,6 +159,16 @@ fn a_change_that_any_program_refuses_is_refused() {
 }
 
 #[test]
+fn a_program_that_reads_back_the_limit_is_warned_of_once() {
+    let mut cluster = Cluster::of(3);
+    let mut warns = |kw| match cluster.try_change(edition("market", kw)) {
+        Some(Answer::Saved { warnings, .. }) => warnings.contains("`main` reads back `limit`"),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([warns(4), warns(3)], [true, false]);
+}
+
+#[test]
 fn only_a_programs_own_deploy_drops_its_kept_state() {
     let mut cluster = Cluster::of(3);
     let latching = |name: &str| {
