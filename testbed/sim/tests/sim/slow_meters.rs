@@ -87,7 +87,9 @@ fn a_deaf_gateways_quick_readings_still_count_under_a_longer_lease() {
     let mut stage = with_fault(stage(LIMITS, 16.0).attached(Attachment::Standard), 1.0, Fault::Deafness, 14.0);
     (stage.0.meters, stage.0.program.text) = (Default::default(), stage.0.program.text.replace(" fresh 12 s", ""));
     let longer = ProgramText { name: "longer.rules".into(), text: format!("lease 5 s. {}", stage.0.program.text) };
-    let outcome = stage.deploy(3.0, longer).play();
+    let outcome =
+        Outcome::unchecked(crate::outcome::simulate(&stage.deploy(3.0, longer).0, Default::default()).unwrap());
+    assert!(outcome.verdict.promises_kept(), "{}", outcome.verdict);
     let own = outcome.inverters("id", "f1b5");
     assert_eq!(outcome.failsafes().into_iter().find(|(inverter, _)| !own.contains(inverter)), None);
 }
