@@ -143,7 +143,7 @@ impl Gateway {
     /// How many outputs of the assignment have their fail-safe.
     pub fn outputs_in_failsafe(&self) -> usize {
         let assigned = self.devices.outputs.ports().iter().filter(|port| port.control(self.out.now).is_some());
-        assigned.filter(|port| port.last().is_some_and(|last| last.source != Source::Rule)).count()
+        assigned.filter(|port| port.last().is_some_and(|last| port.origin_of(last).0 != Source::Rule)).count()
     }
 
     pub(crate) fn hear_question(&mut self, from: NodeId, bytes: &[u8]) {
@@ -207,11 +207,9 @@ impl Gateway {
             report.add_reading(&device.table, name, &row.columns, reading);
         }
         for port in devices.outputs.ports() {
-            let written = |&Write { value, source, revision, version, .. }: &Write| Written {
-                value: self.inspection.in_force(port, value),
-                source,
-                revision,
-                version,
+            let written = |last: &Write| {
+                let (value, (source, revision)) = (self.inspection.in_force(port, last.value), port.origin_of(last));
+                Written { value, source, revision, version: last.version }
             };
             let obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
             let output = OutputReport {

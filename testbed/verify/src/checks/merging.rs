@@ -156,6 +156,7 @@ impl Judge<'_, '_> {
                     is_exact = false;
                 }
                 Standing::Claims(claim) if claim.source == Source::Lapse || time(claim.expires) <= ended_by => {
+                    is_exact &= claim.version > 0;
                     values.push(claim.failsafe);
                     failsafes.push(claim.failsafe);
                 }
@@ -213,6 +214,10 @@ impl Judge<'_, '_> {
         let Some(exact) = self.merge(at, at - ROUNDING).filter(|_| !is_dropped) else {
             return self.last.iter_mut().for_each(|last| last.latest = None);
         };
+        // A start's first write waits until each program has spoken.
+        if !exact.is_exact && !self.has_a_claim_beside(write.version) {
+            return;
+        }
         let gives = |merge: &Merge| {
             write.value == merge.value
                 || self.bounds.may_turn(merge.value, &Write { at, ..write })

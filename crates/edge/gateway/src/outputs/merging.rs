@@ -158,14 +158,14 @@ impl Port {
         }
         let Some(won) = claim::winner(&claims, terms.0, time) else { return };
         self.follow_the_winner(places[won], &claims[won]);
-        let awaits_rows = self
-            .claimants
-            .iter()
-            .any(|it| it.port.last().is_none() && it.port.awaits_its_rows(out) && !it.is_joining());
-        if self.right != Right::Write || awaits_rows || !self.claimants.iter().any(Claimant::has_claimed) {
+        let last = self.last().filter(|last| !last.is_unnumbered() && !self.writer.is_left_alone);
+        let mut unheard = self.claimants.iter().filter(|it| it.standing == Membership::Member && !it.has_claimed());
+        // A first write does not fail safe for a program that is about to speak. Nor may it pass a fail-safe that rows are yet to bound.
+        let is_premature = last.is_none() && claims[won].computed(time).is_none();
+        let must_wait = unheard.any(|it| is_premature || it.port.last().is_none() && it.port.awaits_its_rows(out));
+        if self.right != Right::Write || must_wait || !self.claimants.iter().any(Claimant::has_claimed) {
             return;
         }
-        let last = self.last().filter(|last| !last.is_unnumbered() && !self.writer.is_left_alone);
         let Some(setting) = claim::setting(&claims, terms, time) else { return };
         let is_in_force = |last: &Write| {
             let has_the_values = (last.value, last.failsafe()) == (setting.value, Some(setting.lease.failsafe));
@@ -187,15 +187,29 @@ impl Port {
     fn follow_the_winner(&mut self, place: usize, won: &Claim) {
         let ports = || self.claimants.iter().filter(|it| it.standing != Membership::Gone).map(|it| &it.port);
         let declared = self.tightest(ports().filter_map(|port| Some(port.claim.as_ref()?.failsafe)));
-        let behind = ports().filter(|port| port.newest_plan() != Some(port.basis.revision));
-        let plans = behind.map(|port| port.basis.revision).min().or(ports().filter_map(Port::newest_plan).max());
         let winner = &self.claimants[place].port;
-        let (revision, command) = (plans.unwrap_or_default(), won.value.map_or(Command::Failsafe, Command::Set));
+        let (revision, command) = (self.revision_of_plans(|port| port.basis.revision), won.value.map_or(Command::Failsafe, Command::Set));
         self.obeyed = winner.obeyed.as_ref().map(|it| Obeyed { command, revision, answer: it.answer });
         self.has_had_an_answer = ports().any(|port| port.has_had_an_answer);
         (self.basis, self.held_back) = (winner.basis.of_the_winner(), winner.held_back.clone());
         self.claim = Some(Claim { failsafe: declared.unwrap_or(won.failsafe), revision: self.floor, ..won.clone() });
         self.winner = place;
+    }
+
+    /// The latest of its programs' plans, once each is `on` its newest. Until then, the earliest that is behind.
+    fn revision_of_plans(&self, on: impl Fn(&Port) -> Revision) -> Revision {
+        let ports = || self.claimants.iter().filter(|it| it.standing != Membership::Gone).map(|it| &it.port);
+        let behind = ports().filter(|port| port.newest_plan() != Some(on(port)));
+        behind.map(&on).min().or(ports().filter_map(Port::newest_plan).max()).unwrap_or_default()
+    }
+
+    /// Where the value of its last write now comes from. A merged write stands through any change of plan or winner that leaves it
+    /// equal, and one program's fail-safe has a lease like a value's if another's is tighter.
+    pub fn origin_of(&self, last: &Write) -> (Source, Revision) {
+        let Some(winner) = self.winner().filter(|_| !last.is_unnumbered()) else { return (last.source, last.revision) };
+        let claimed = winner.port.last().map_or(Source::Failsafe, |claim| claim.source);
+        let source = if last.source == Source::Rule { claimed } else { last.source };
+        (source, self.revision_of_plans(|port| port.last().map(|claim| claim.revision).unwrap_or_default()))
     }
 
     /// The program whose claim is in force, unless it has only ever had `main`.

@@ -448,9 +448,7 @@ impl Port {
     /// has been dropped.
     pub fn control(&self, now: Instant) -> Option<(Number, Control)> {
         let last = self.last().filter(|_| self.is_served())?;
-        // One program's fail-safe has a lease like a value's, if another's is tighter.
-        let winner = self.winner().filter(|_| last.source == Source::Rule).map(|it| it.port.last());
-        let control = match (last.lease, winner.map_or(last.source, |it| it.map_or(Source::Failsafe, |it| it.source))) {
+        let control = match (last.lease, self.origin_of(last).0) {
             (Some(_), Source::Rule) if self.bounding.allowed.is_bounded_at(last.value) => Control::Override,
             (Some(_), Source::Rule) => Control::Rule,
             (Some(_), Source::Failsafe) => Control::Failsafe,

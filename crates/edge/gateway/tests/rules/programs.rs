@@ -8,6 +8,7 @@ use poletop_protocol::timing::TICK;
 
 use crate::host::{Plan, output};
 use crate::overrides::at_most;
+use crate::reasons::limit;
 use crate::rig::{Answer, LEASE, Rig, ms, set};
 
 fn plan(program: &str, revision: u64, failsafe: f64) -> Plan {
@@ -60,6 +61,25 @@ fn no_value_is_written_before_every_program_has_spoken() {
     let mut rig = Rig::new(both(9.0));
     assert_eq!(rig.claim(3_000, &[(2, set(8.0))]), [(1.5, Lapse)]);
     assert_eq!(rig.equipment(), [1.5, 1.5]);
+}
+
+#[test]
+fn a_first_write_waits_for_a_program_that_is_about_to_speak_unless_it_is_within_that_ones_failsafe() {
+    for (value, expected) in [(8.0, vec![]), (1.0, vec![(1.0, Rule)])] {
+        let mut rig = in_service(9.0);
+        rig.restart(Default::default());
+        assert_eq!(rig.claim(1_000, &[(2, set(value))]), expected);
+    }
+}
+
+#[test]
+fn operators_are_told_the_plans_and_the_source_that_an_equal_value_now_has() {
+    let mut rig = in_service(0.0);
+    rig.deploy(Plan { beside: vec![main()], ..plan("cap", 3, 0.0) });
+    assert_eq!(rig.claim(1_000, &[(1, set(5.0)), (3, set(8.0))]), []);
+    assert_eq!(limit(&mut rig).written.map(|it| (it.source, it.revision.0)), Some((Rule, 3)));
+    rig.claim(3_000, &[(3, set(8.0))]);
+    assert_eq!((limit(&mut rig).written.map(|it| it.source), rig.gateway.outputs_in_failsafe()), (Some(Lapse), 1));
 }
 
 #[test]

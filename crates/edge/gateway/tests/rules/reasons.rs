@@ -17,7 +17,7 @@ fn ask(rig: &mut Rig, history: Option<(Pace, Cursor)>) -> Report {
     postcard::from_bytes::<(u64, Report)>(&rig.hosts[0].replies.pop().unwrap()).unwrap().1
 }
 
-fn limit(rig: &mut Rig) -> OutputReport {
+pub fn limit(rig: &mut Rig) -> OutputReport {
     ask(rig, None).output("limit", &device().id).unwrap().clone()
 }
 
