@@ -11,7 +11,7 @@ refused it, and said only "no". So nobody could tell an operator why a setpoint 
 
 The first step was not in the plan. Catching up must begin on an answer that is then refused, so it could not be part of a pure decision, nor wait for an acceptance.
 
-`merge` takes a slice of claims, and its unit tests give it two. A port holds only one, since nothing can make a second yet.
+`merge` takes a slice of claims, and its unit tests give it two. A port held only one, until [programs ran side by side](programs-apart.md).
 A write's source is part of what makes it the same as the last: a fail-safe that rules have computed is written again as theirs, as before.
 
 **Reasons** go to `poletop why` and the console as the enum. The history stores the phrase, so that old periods outlive a variant, and only for time in fail-safe.

@@ -66,9 +66,7 @@ fn no_value_is_written_before_every_program_has_spoken() {
 #[test]
 fn a_first_write_waits_for_a_program_that_is_about_to_speak_unless_it_is_within_that_ones_failsafe() {
     for (value, expected) in [(8.0, vec![]), (1.0, vec![(1.0, Rule)])] {
-        let mut rig = in_service(9.0);
-        rig.restart(Default::default());
-        assert_eq!(rig.claim(1_000, &[(2, set(value))]), expected);
+        assert_eq!(Rig::new(both(9.0)).claim(400, &[(2, set(value))]), expected);
     }
 }
 
