@@ -188,7 +188,8 @@ impl Port {
         let ports = || self.claimants.iter().filter(|it| it.standing != Membership::Gone).map(|it| &it.port);
         let declared = self.tightest(ports().filter_map(|port| Some(port.claim.as_ref()?.failsafe)));
         let winner = &self.claimants[place].port;
-        let (revision, command) = (self.revision_of_plans(|port| port.basis.revision), won.value.map_or(Command::Failsafe, Command::Set));
+        let (revision, command) =
+            (self.revision_of_plans(|port| port.basis.revision), won.value.map_or(Command::Failsafe, Command::Set));
         self.obeyed = winner.obeyed.as_ref().map(|it| Obeyed { command, revision, answer: it.answer });
         self.has_had_an_answer = ports().any(|port| port.has_had_an_answer);
         (self.basis, self.held_back) = (winner.basis.of_the_winner(), winner.held_back.clone());

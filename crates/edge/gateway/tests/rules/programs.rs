@@ -66,7 +66,9 @@ fn no_value_is_written_before_every_program_has_spoken() {
 #[test]
 fn a_first_write_waits_for_a_program_that_is_about_to_speak_unless_it_is_within_that_ones_failsafe() {
     for (value, expected) in [(8.0, vec![]), (1.0, vec![(1.0, Rule)])] {
-        assert_eq!(Rig::new(both(9.0)).claim(400, &[(2, set(value))]), expected);
+        let mut rig = Rig::new(Plan::new(1, []));
+        rig.deploy(Plan { beside: vec![plan("main", 2, 1.5)], ..plan("cap", 3, 9.0) });
+        assert_eq!(rig.claim(600, &[(3, set(value))]), expected);
     }
 }
 
