@@ -9,6 +9,7 @@ mod engine;
 mod explain;
 mod incremental;
 mod instructions;
+mod names;
 mod random;
 mod refusals;
 mod seats;
