@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{
@@ -94,6 +95,8 @@ pub struct Gateways {
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
     joined: BTreeMap<NodeId, Joined>,
+    /// When each site's gateways will have had time to take its newest slice.
+    audits: BTreeMap<SiteId, (Instant, Arc<Slice>)>,
     atoms: Atoms,
     pub deposits: Deposits,
 }
@@ -126,7 +129,7 @@ impl Gateways {
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
     pub fn announce(
         &mut self,
-        (old, slice): (Option<&Slice>, &Slice),
+        (old, slice): (Option<&Slice>, &Arc<Slice>),
         sealed: &SealedSlice,
         stock: &Stock,
         out: &mut Outside,
@@ -134,6 +137,7 @@ impl Gateways {
         let before = stock.current().find(|kept| kept.label.site == slice.label.site);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         self.atoms.follow(slice);
+        self.audits.entry(slice.label.site).or_insert((out.now + HANDOVER, slice.clone())).1 = slice.clone();
         if let Some(before) = before {
             self.note_moves(before, sealed, stock);
         }
@@ -253,13 +257,23 @@ impl Gateways {
             let (shown, reported) = (plans.get(&gateway).map(|it| &it.0), self.reported.get(&gateway));
             (shown.is_some() || is_heard) && shown.max(reported).is_some_and(|&has| has < due)
         };
-        let behind = parts.plans_due_at(site, HANDOVER, out.now).filter(is_behind);
+        let is_computing = parts.in_use_at(site, out.now).next().is_some();
+        let behind = parts.plans_due_at(site, HANDOVER, out.now).filter(|it| is_computing && is_behind(it));
         Vec::from_iter(BTreeSet::from_iter(behind.map(|(gateway, _)| gateway)))
     }
 
     pub fn advance(&mut self, parts: &Parts, out: &mut Outside) {
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
         let plans = LazyCell::new(|| parts.plans_of_gateways());
+        for (site, (_, slice)) in Vec::from_iter(self.audits.extract_if(.., |_, (due, _)| *due <= out.now)) {
+            let behind = self.behind(site, parts, &plans, out);
+            let names = slice.parts.iter().flat_map(|part| &part.gateways).map(|leaf| &*leaf.name);
+            for name in
+                BTreeSet::from_iter(names.filter(|name| !behind.is_empty() && behind.contains(&NodeId::of(name))))
+            {
+                out.notice(format!("gateway {name} is heard, and has not taken revision {}", slice.label.revision));
+            }
+        }
         self.reminders.retain(|&gateway, (revision, due, _)| {
             if *due <= out.now {
                 let reported = self.reported.get(&gateway);

@@ -906,3 +906,17 @@ fn a_gateway_that_was_hung_up_on_is_told_of_a_change_as_soon_as_it_is_back() {
     (0..4).for_each(|_| victim.exchange());
     assert!(victim.told(place).iter().any(|it| matches!(it, Message::Reminder(Revision(2)))));
 }
+
+/// It may have moved at revision 2, and then has all that there is for it. Word of revision 5 would keep its outputs out of service.
+#[test]
+fn a_gateway_that_has_left_is_reminded_only_of_the_first_revision_at_which_it_could_have() {
+    let mut victim = Victim::new(false, 0);
+    let (place, mut slice) = (victim.meet(victim.gateway()), victim.slice.clone());
+    (slice.label.revision, slice.parts) = (Revision(5), Vec::new());
+    victim.controller.handle_bulk(victim.now, thief(), &packed([sealed(&slice)]));
+    victim.exchange();
+    victim.wait(TICK * 2);
+    let told = victim.told(place);
+    let reminders = told.iter().filter_map(|it| if let Message::Reminder(of) = it { Some(of.0) } else { None });
+    assert_eq!(Vec::from_iter(reminders), [2]);
+}

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{
-    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, TimedAtom,
+    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, SiteId, TimedAtom,
 };
 use poletop_protocol::message::{Age, Narrowing};
-use poletop_protocol::timing::RETRY;
+use poletop_protocol::timing::{HANDOVER, RETRY};
 
 use crate::authority::Right;
 use crate::leaf::Leaf;
@@ -134,16 +134,25 @@ impl Gateway {
     }
 
     /// Until the soonest deadline of those changes that are new here.
-    fn time_left(&self, ages: &[(Revision, Age)]) -> Duration {
+    fn time_left(&self, site: SiteId, ages: &[(Revision, Age)]) -> Duration {
         let own = self.assignment.as_ref().map(|own| own.revision);
         let round_trip = self.served_by().map(|host| self.out.links.round_trip(host));
-        let missed = ages.iter().filter(|&&(revision, _)| Some(revision) > own);
+        // Its new hosts list their site's changes. Its old ones have served it, and would have spoken of any so old that concerned it.
+        let has_moved = self.assignment.as_ref().is_some_and(|own| own.site != site);
+        let current_since = self.permits.doubt.unserved;
+        let is_anothers = |age: Duration| {
+            let saved = self.out.now - age;
+            has_moved && current_since < saved && saved + HANDOVER < self.behind_since.min(self.out.now)
+        };
+        let (earlier, last) = ages.split_at(ages.len().saturating_sub(1));
+        let earlier = earlier.iter().filter(|(_, age)| !age.known().is_some_and(is_anothers));
+        let missed = earlier.chain(last).filter(|&&(revision, _)| Some(revision) > own);
         missed.map(|&(_, age)| rollout::time_left(age, round_trip)).fold(rollout::ROLLOUT, Duration::min)
     }
 
     fn take_up(&mut self, assignment: Assignment, ages: &[(Revision, Age)]) {
         self.note_if_unserved();
-        let deadline = self.out.now + self.time_left(ages);
+        let deadline = self.out.now + self.time_left(assignment.site, ages);
         let served_by = self.served_by();
         let (now, out) = (self.out.now, &mut self.out);
         out.notice(format!("has its assignment of revision {}", assignment.revision));

@@ -1,5 +1,7 @@
 //! A change that keeps a tree's shape keeps its edges, and a gateway that cannot take it costs the others nothing that it need not.
 
+use std::collections::BTreeSet;
+
 use poletop_language::{Attachment, Grid};
 use poletop_record::Source;
 use poletop_scenario::{Fault, ProgramText, Request};
@@ -23,10 +25,13 @@ fn put_cap(stage: Stage, at: f64, kw: u32) -> Stage {
     stage.ask(at, Request::Put { relation: "cap".into(), row: [("kw".into(), kw.to_string())].into() })
 }
 
-/// Every other inverter of its feeder follows the last change while it is still deaf, and none of any feeder fails safe.
+/// Every other inverter of its feeder follows the last change while it is still deaf, none of any feeder fails safe, and its hosts name it.
 #[track_caller]
 fn assert_the_others_go_on(stage: Stage, output: &str) -> Outcome {
-    let outcome = stage.play();
+    let (outcome, log) = stage.play_and_log();
+    let named =
+        BTreeSet::from_iter(log.lines().filter_map(|it| it.split_once(" is heard, and has not")?.0.rsplit(' ').next()));
+    assert_eq!(named, ["bus/f1b5"].into());
     outcome.assert_all_saved();
     let (own, last) = (outcome.inverters("id", "f1b5"), *outcome.record.revisions.keys().next_back().unwrap());
     assert_eq!(outcome.failsafes().into_iter().find(|(inverter, _)| !own.contains(inverter)), None);

@@ -216,11 +216,7 @@ impl Controller {
                 is_computing,
                 silent,
                 refused,
-                behind: if is_computing {
-                    self.gateways.behind(site, &self.parts, &plans, &self.out)
-                } else {
-                    Vec::new()
-                },
+                behind: self.gateways.behind(site, &self.parts, &plans, &self.out),
                 is_well: false,
             });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {

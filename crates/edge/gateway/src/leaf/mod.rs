@@ -309,6 +309,7 @@ impl Leaf {
     }
 
     /// Plans that no output is on come first, in order, so that an output which can leave its plan is not written under both.
+    /// But a timer must see its old atom hold until its new one does.
     fn obey(&mut self, heard: &Heard, devices: &mut Devices, out: &mut Outside) -> Served {
         let Some(host) = self.hosts.get(heard.rank) else { return Served::Refused };
         if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
@@ -316,7 +317,10 @@ impl Leaf {
         }
         let (is_disputed, rhythm) = (self.edge.is_disputed(heard, out.now), self.edge.rhythm(&out.links));
         let mut plans: SmallVec<[_; 2]> = self.plans.iter_mut().filter(|plan| plan.is_reading).collect();
-        plans.sort_by_key(|plan| plan.ports(&devices.outputs).any(|port| port.basis.revision >= plan.revision()));
+        plans.sort_by_key(|plan| {
+            !plan.charge.has_a_timer()
+                && plan.ports(&devices.outputs).any(|port| port.basis.revision >= plan.revision())
+        });
         let serve = |Plan { charge, running, .. }: &mut Plan| {
             let received = Received { frame: heard.frame.under(charge.edition())?.clone(), ..heard.into() };
             let answer = Answer { received, host: &host.name, came: heard.came, is_disputed, rhythm };

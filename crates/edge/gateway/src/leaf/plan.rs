@@ -61,6 +61,10 @@ impl Charge {
         self.duty.timing.of_frames().is_long()
     }
 
+    pub fn has_a_timer(&self) -> bool {
+        self.duty.outputs.iter().any(|output| output.atom().is_some())
+    }
+
     pub fn edition(&self) -> Edition {
         Edition::of(self.duty.plan, self.duty.revision)
     }

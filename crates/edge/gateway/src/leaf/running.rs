@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use poletop_part::{Computation, Node, Received, Sight, Unusable, View};
-use poletop_plan::{Band, NodeId, OutputKind};
+use poletop_plan::{Band, NodeId};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Rhythm;
 use poletop_protocol::timing::RETRY;
@@ -122,9 +122,8 @@ impl Running {
         let is_awaited =
             self.obedience.awaits_own.is_some_and(|after| (after..after + charge.lease()).contains(&frame.oldest));
         // A timer counts only what it is shown, and no beat would come in time.
-        let has_a_timer =
-            || charge.duty.outputs.iter().any(|it| matches!(&it.kind, OutputKind::State(it) if it.is_timer()));
-        let is_awaited = is_awaited || charge.has_rare_answers() && out.now - self.served_at >= RETRY && has_a_timer();
+        let is_awaited =
+            is_awaited || charge.has_rare_answers() && out.now - self.served_at >= RETRY && charge.has_a_timer();
         let stirred = match last {
             Some(last) if last.stirs == frame.stirs && last.strays == frame.strays && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
