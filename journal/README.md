@@ -89,6 +89,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [A driver knows whom it is talking to](equipment-identity.md) | Yes |
 | [Columns and spaces that change a row's meaning](ignored-columns.md) | Yes |
 | [One manifest for each site](manifests.md) | Yes |
+| [One edge for all plans](one-edge-for-all-plans.md) | Yes |
 | [Overrides](overrides.md) | Yes, but manifests have replaced lifts and the lists in permits |
 | [Schedules](schedules.md) | Yes, but rows now wait for their manifest |
 | [The gateway's drivers](drivers.md) | Yes |
