@@ -253,9 +253,9 @@ impl Gateways {
         out: &Outside,
     ) -> Vec<NodeId> {
         let is_behind = |&(gateway, due): &(NodeId, Revision)| {
-            let is_heard = out.links.last_sign_of(gateway).is_some_and(|at| out.now - at < PATIENCE);
-            let (shown, reported) = (plans.get(&gateway).map(|it| &it.0), self.reported.get(&gateway));
-            (shown.is_some() || is_heard) && shown.max(reported).is_some_and(|&has| has < due)
+            let is_heard = out.links.last_sign_of(gateway).is_some_and(|at| out.now - at < HANDOVER + PATIENCE);
+            is_heard
+                && plans.get(&gateway).map(|it| &it.0).max(self.reported.get(&gateway)).is_some_and(|&has| has < due)
         };
         let is_computing = parts.in_use_at(site, out.now).next().is_some();
         let behind = parts.plans_due_at(site, HANDOVER, out.now).filter(|it| is_computing && is_behind(it));

@@ -7,9 +7,10 @@ use poletop_plan::{Lane, Revision, Rows, SharesName};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::edge::Dated;
 use crate::order::{Proof, Stamps};
 use crate::past::{Past, Since};
-use crate::plans::{Edition, Inner, Revisions};
+use crate::plans::{Edition, Revisions};
 use crate::{Instant, Places};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
@@ -24,7 +25,7 @@ pub struct Frame {
     /// Going up, the plans under which any gateway below wants answers. Going down, those that the scope has a use for.
     pub wanted: Revisions,
     /// The same readings under other [plans](crate::plans).
-    pub others: Vec<Inner>,
+    pub others: Vec<Dated>,
     /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
     /// so this travels as an age, in the note.
     pub oldest: Instant,

@@ -9,7 +9,7 @@ use poletop_plan::{PlanName, Revision, SharesName};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::edge::{Header, Note};
+use crate::edge::{Dated, Header, Note};
 use crate::timing::PATIENCE;
 use crate::{Frame, Instant};
 
@@ -38,31 +38,10 @@ pub fn most_words_of_all(each: impl Iterator<Item = usize> + Clone) -> usize {
     each.clone().max().unwrap_or(0).saturating_mul((each.count() + 1).min(MOST_PLANS))
 }
 
-/// A frame inside another.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Inner {
-    /// Its oldest reading is at least this much younger than the outer frame's.
-    pub younger_ms: i32,
-    pub frame: Arc<Frame>,
-}
-
 impl Frame {
-    /// Puts the others inside this one.
-    pub fn around(mut self, others: impl IntoIterator<Item = Arc<Frame>>, wanted: Revisions) -> Frame {
-        let inner = |frame: Arc<Frame>| {
-            // The clocks that measure this may differ by a thousandth.
-            let micros = frame.oldest.0.saturating_sub(self.oldest.0);
-            Inner { younger_ms: (micros - micros.abs() / 1_000).div_euclid(1_000) as i32, frame }
-        };
-        self.others = others.into_iter().map(inner).collect();
-        Frame { wanted, ..self }
-    }
-
-    pub(crate) fn date(&mut self, oldest: Instant) {
-        self.oldest = oldest;
-        for Inner { younger_ms, frame } in &mut self.others {
-            Arc::make_mut(frame).oldest = Instant(oldest.0 + i64::from(*younger_ms) * 1_000);
-        }
+    /// Puts the others inside this one. Each is dated by itself whenever they are sent.
+    pub fn around(self, others: impl IntoIterator<Item = Arc<Frame>>, wanted: Revisions) -> Frame {
+        Frame { wanted, others: others.into_iter().map(|frame| Dated { age_ms: 0, frame }).collect(), ..self }
     }
 
     /// Itself, and then those inside it.

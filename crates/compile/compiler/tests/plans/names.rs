@@ -74,6 +74,5 @@ fn a_constant_changes_no_tree_and_only_the_shares_that_it_is_in() {
         [("", ""), ("0.003", "0.004"), ("1.05", "1.049")].map(|it| names("curtail", &case_grid("curtail"), it));
     assert_eq!(before, margin);
     assert_eq!(before.0, top.0);
-    println!("{} of {}", before.1.intersection(&top.1).count(), before.1.len());
     assert_ne!(before.1, top.1);
 }

@@ -312,7 +312,9 @@ impl Leaf {
     /// But a timer must see its old atom hold until its new one does.
     fn obey(&mut self, heard: &Heard, devices: &mut Devices, out: &mut Outside) -> Served {
         let Some(host) = self.hosts.get(heard.rank) else { return Served::Refused };
-        if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
+        if heard.frame.all().any(|it| out.time.doubts(it.oldest))
+            && out.links.shares_our_clock(heard.host) == Some(true)
+        {
             return Served::Taken;
         }
         let (is_disputed, rhythm) = (self.edge.is_disputed(heard, out.now), self.edge.rhythm(&out.links));

@@ -113,7 +113,7 @@ pub struct Down {
 }
 
 /// A frame as it travels. Clocks differ, so it has an age in place of a date.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Dated {
     pub age_ms: u32,
     pub frame: Arc<Frame>,
@@ -122,14 +122,21 @@ pub struct Dated {
 impl Dated {
     /// `None` if it is too old to be of use under that lease, or cannot be dated for that node.
     pub fn new(frame: &Arc<Frame>, lease: Duration, to: NodeId, post: &impl Post) -> Option<Dated> {
-        let age = post.age_for(to, frame.oldest).filter(|&age| age < lease)?;
-        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u32, frame: frame.clone() })
+        let (age, mut frame) = (post.age_for(to, frame.oldest).filter(|&age| age < lease)?, frame.clone());
+        // A clock may have stood still between the readings of one and those of another.
+        if !frame.others.is_empty() {
+            let others = frame.others.iter().filter_map(|inner| Dated::new(&inner.frame, lease, to, post)).collect();
+            Arc::make_mut(&mut frame).others = others;
+        }
+        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u32, frame })
     }
 
     /// Dates it on the receiver's clock. The sender's may run a little slow.
     pub fn arrive(self, sender: Sender) -> Arc<Frame> {
         let mut frame = self.frame;
-        Arc::make_mut(&mut frame).date(sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001));
+        let Frame { oldest, others, .. } = Arc::make_mut(&mut frame);
+        *oldest = sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001);
+        *others = others.drain(..).map(|inner| Dated { age_ms: 0, frame: inner.arrive(sender) }).collect();
         frame
     }
 }

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use super::{Channel, Dated, Down, Header, Note, Up};
 use crate::order::Proof;
-use crate::plans::{Edition, Inner, MOST_PLANS, Revisions};
+use crate::plans::{Edition, MOST_PLANS, Revisions};
 use crate::{Frame, Instant};
 
 type Bytes = SmallVec<[u8; 96]>;
@@ -174,12 +174,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.held_ms);
     writer.option(frame.shares.as_ref());
     writer.option(Some(&frame.wanted).filter(|wanted| wanted[..] != usually_wanted(frame.edition)[..]));
-    let inner = |Inner { younger_ms, frame }: &Inner| {
-        let mut bytes = Bytes::new();
-        write_frame(&Dated { age_ms: 0, frame: frame.clone() }, later, &mut bytes);
-        (*younger_ms, bytes)
-    };
-    writer.field(&Vec::from_iter(frame.others.iter().map(inner)));
+    writer.field(&frame.others);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -218,10 +213,9 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
     frame.held_ms = reader.field()?;
     frame.shares = reader.option()?;
     frame.wanted = reader.option()?.unwrap_or_else(|| usually_wanted(frame.edition));
-    let others: Vec<(i32, Vec<u8>)> = reader.field()?;
+    let others: Vec<Vec<u8>> = reader.field()?;
     (others.len() <= room && frame.wanted.len() <= MOST_PLANS).then_some(())?;
-    let inner = |(younger_ms, bytes): (i32, Vec<u8>)| Some(Inner { younger_ms, frame: read_frame(&bytes, 0)?.frame });
-    frame.others = others.into_iter().map(inner).collect::<Option<_>>()?;
+    frame.others = others.iter().map(|bytes| read_frame(bytes, 0)).collect::<Option<_>>()?;
     frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -370,7 +364,7 @@ mod tests {
             edition: Edition::of(poletop_plan::PlanName(26), poletop_plan::Revision(27)),
             shares: Some(poletop_plan::SharesName(28)),
             wanted: [29, 30].map(poletop_plan::Revision).into(),
-            others: vec![Inner { younger_ms: -31, frame: note.frame.clone().unwrap().frame }],
+            others: note.frame.iter().cloned().collect(),
             oldest: Instant::LONG_AGO,
             held_ms: 29,
             missing: 3,
