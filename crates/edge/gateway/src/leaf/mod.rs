@@ -53,17 +53,8 @@ pub struct Leaf {
     said: (Revisions, Currency),
     /// The answers that have come since it was last served, in order.
     arrived: Vec<Heard>,
-    /// If the last answer was refused. The next may be taken with no asking.
-    doubt: Option<Doubt>,
-}
-
-/// What is done about answers that may have an older reading. Where the scope is more than its site, its hosts are asked first.
-#[derive(Clone, Copy)]
-struct Doubt {
-    hosts_from: Instant,
-    /// When to ask for readings that are all from `after` the last write.
-    readings_from: Instant,
-    after: Instant,
+    /// If the last answer was refused: when to ask for younger readings, and how young. The next may be taken without.
+    doubt: Option<(Instant, Instant)>,
 }
 
 fn channel_of(duty: &Duty) -> Channel {
@@ -278,13 +269,14 @@ impl Leaf {
         };
         let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + self.newest().charge.lease() / 2);
         let (from, rhythm) = (latest.min(*came + patience), self.edge.rhythm(post));
-        let (hosts_from, readings_from) = match self.newest().charge.duty.depth {
-            ..=1 => (Instant::NEVER, from),
-            // The next beat would bring them no later.
-            _ if rhythm.beat <= rhythm.depth => (from, Instant::NEVER),
-            _ => (from, from + self.edge.schedule(post).trip),
+        let from = match self.newest().charge.duty.depth {
+            ..=1 => from,
+            // That would stir more than its site, and the next beat brings them as soon.
+            _ if rhythm.beat <= rhythm.depth.max(TICK) => Instant::NEVER,
+            // By then the hosts have had each other's marks.
+            _ => from + TICK,
         };
-        self.doubt = self.doubt.or(self.awaits().map(|after| Doubt { hosts_from, readings_from, after }));
+        self.doubt = self.doubt.or(self.awaits().map(|after| (from, after)));
     }
 
     /// As of the last answer that the outputs were shown.
@@ -296,12 +288,7 @@ impl Leaf {
         if let Some(after) = outputs.awaited().filter(|_| self.newest().charge.has_rare_answers()) {
             self.edge.await_readings(after, &out.links);
         }
-        if let Some(doubt) = self.doubt.as_mut().filter(|doubt| out.has_come(doubt.hosts_from)) {
-            doubt.hosts_from = Instant::NEVER;
-            self.edge.ask_again();
-        }
-        let for_a_doubt = self.doubt.map(|doubt| (doubt.readings_from, doubt.after));
-        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(for_a_doubt) {
+        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.doubt) {
             if out.has_come(from) {
                 self.edge.await_readings(after, &out.links);
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use poletop_plan::NodeId;
 
 use crate::order::{Floor, Proof};
-use crate::timing::{PATIENCE, SOONEST, TICK};
+use crate::timing::{LEAST_LIMIT, PATIENCE, SOONEST, TICK};
 use crate::{Frame, Instant, Remote};
 
 /// A frame, and the start of the host that made it.
@@ -56,7 +56,7 @@ impl Heard {
             if new.rank < self.rank && new.follows(self) && frame.fullness_beside(held).is_ge() {
                 return true;
             }
-            if held.oldest >= late && self.is_worth_keeping_to(new) {
+            if held.oldest >= late && self.is_worth_keeping_to(new, favour) {
                 return false;
             }
         }
@@ -98,10 +98,14 @@ impl Heard {
     /// Whether its host is still sending, and another's `new` frame has nothing that cannot wait for that.
     ///
     /// After each change of host, every level above must prove anew that its cut has no older reading. No value changes until they have.
-    fn is_worth_keeping_to(&self, new: &Heard) -> bool {
+    fn is_worth_keeping_to(&self, new: &Heard, favour: Favour) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
-        let is_much_younger = frame.oldest - held.oldest >= TICK * 3 / 2;
-        new.came - self.came < SOONEST && !is_much_younger && !new.has_more_than(self)
+        // An old frame leaves its leases little time for a lost packet.
+        let is_much_younger =
+            frame.oldest - held.oldest >= if new.came - held.oldest < LEAST_LIMIT { TICK * 3 / 2 } else { TICK / 2 };
+        // In a calm scope nobody else would send it before the next beat.
+        let has_a_move = favour == Favour::AtWork && frame.moves_beside(held).is_gt();
+        new.came - self.came < SOONEST && !is_much_younger && !has_a_move && !new.has_more_than(self)
     }
 
     /// The time for [`Heard::yields_to`]. Under a long lease a frame is late sooner, if it is much older both than the other and than what is `awaited`.
@@ -164,6 +168,12 @@ mod tests {
             assert!(yields(heard(1, 0, 900, |it| (it.missing, it.lacks) = (0, 0)), favour));
         }
         assert!(yields(heard(1, 0, 900, |_| {}), Favour::Unserved));
+        let with_a_move = |favour| yields(heard(1, 0, 900, |it| it.moves = 1), favour);
+        assert_eq!([Favour::None, Favour::AtWork].map(with_a_move), [false, true]);
+        assert!(
+            heard(0, 0, 1_000, |_| {}).yields_to(&heard(1, 200, 1_100, |_| {}), Favour::None, Instant::LONG_AGO),
+            "it is old"
+        );
     }
 
     #[test]

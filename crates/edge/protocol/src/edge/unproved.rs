@@ -5,7 +5,7 @@
 
 use super::{Heard, Rhythm};
 use crate::Instant;
-use crate::timing::{PATIENCE, TICK};
+use crate::timing::{PATIENCE, SOONEST, TICK};
 
 /// The last such frame from one neighbour, with whatever its owner needs to take it.
 pub struct Unproved<T> {
@@ -26,13 +26,20 @@ impl<T: AsRef<Heard>> Unproved<T> {
 
     /// Another frame is now `held`.
     ///
-    /// News, or a gateway that this lacks, waits about as long as stamps would take to prove it. Anything else waits until this is late.
+    /// News, or a gateway that this lacks, waits about as long as stamps would take to prove it. A move waits until the host in use
+    /// has missed two turns, and younger readings until they could only just save the leases.
     pub fn weigh_against(&mut self, held: &Heard, rhythm: &Rhythm, is_still_preferred: impl FnOnce(&T) -> bool) {
         self.waiting.take_if(|(new, _)| !is_still_preferred(new));
         self.due = self.waiting.as_ref().map_or(Instant::NEVER, |&(ref new, since)| {
-            let when_late = (held.frame.oldest + rhythm.late).clamp(since + TICK / 2, since + PATIENCE / 2);
-            let for_more = since + rhythm.depth.clamp(TICK / 4, 2 * TICK);
-            if new.as_ref().has_more_than(held) { for_more.min(when_late) } else { when_late }
+            let (new, proved) = (new.as_ref(), since + rhythm.depth.clamp(TICK / 4, 2 * TICK));
+            let last = rhythm.timing.lease().saturating_sub(rhythm.depth + TICK);
+            let oldest = if held.frame.answers.is_empty() { last.min(rhythm.limit) } else { last };
+            let reasons = [
+                new.has_more_than(held).then_some(proved),
+                new.frame.moves_beside(&held.frame).is_gt().then_some(proved.max(held.came + 2 * SOONEST)),
+                (new.frame.oldest - held.frame.oldest >= TICK / 2).then_some(held.frame.oldest + oldest),
+            ];
+            reasons.into_iter().flatten().fold(since + PATIENCE / 2, Instant::min)
         });
     }
 

@@ -24,8 +24,10 @@ impl Child {
                 && new.frame.fullness_beside(fuller).is_ge()
         };
         let late = |held: &Heard| held.late_beside(new, post.now() - self.schedule(post).late, self.awaiting.latest());
+        let has_our_hosts_move = |held: &Heard| new.rank == self.chosen && new.frame.moves_beside(&held.frame).is_gt();
+        let favour = |held| if has_our_hosts_move(held) { Favour::AtWork } else { Favour::None };
         self.fuller.as_ref().is_some_and(renews)
-            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, Favour::None, late(held)))
+            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, favour(held), late(held)))
     }
 
     /// A note has come. That ends an outage if every host has been tried in vain since the last.
@@ -59,7 +61,14 @@ impl Child {
     /// The same for a part, which passes its answer on. Another host's that may have an older reading is [put off](crate::edge::Unproved).
     pub fn take_if_in_order(&mut self, answer: Heard, post: &impl Post) {
         let (rhythm, mut unproved) = (self.rhythm(post), std::mem::replace(&mut self.unproved, Unproved::NONE));
-        match self.answer.as_ref().filter(|held| !answer.is_from_same_start(held) && !answer.follows(held)) {
+        // Outputs may be unable to use the one that is held, so there is nothing to wait for.
+        let was_unproved = self.in_order.is_some();
+        self.in_order.take_if(|it| answer.follows(it));
+        match self
+            .answer
+            .as_ref()
+            .filter(|held| !was_unproved && !answer.is_from_same_start(held) && !answer.follows(held))
+        {
             Some(held) => unproved.put_off(answer, held, &rhythm),
             None => {
                 self.take(answer.clone());
@@ -72,6 +81,7 @@ impl Child {
     /// Takes an answer that has been put off for long enough, and says when next to ask.
     pub fn take_what_was_put_off(&mut self, post: &impl Post) -> Instant {
         if let Some(answer) = self.unproved.take_if_due(post.now()).filter(|it| self.prefers(it, post)) {
+            self.in_order = self.answer.clone();
             self.take(answer);
         }
         self.unproved.due()
@@ -126,14 +136,6 @@ impl Child {
             let since = self.sent_at();
             self.unechoed.get_or_insert(Unechoed { since, next_try: since + TICK });
             self.refusals = self.refusals.saturating_add(1);
-        }
-    }
-
-    /// Has every host answer it at once. The one whose answer is held may have sent a later, and the others may since have passed that.
-    pub fn ask_again(&mut self) {
-        if self.sent.is_some() && !self.is_retiring {
-            let since = self.unechoed.map_or(self.sent_at(), |unechoed| unechoed.since);
-            self.unechoed = Some(Unechoed { since, next_try: Instant::LONG_AGO });
         }
     }
 

@@ -23,7 +23,7 @@ impl Child {
     /// Drops the answer of a revoked host.
     pub fn forget(&mut self, revoked: NodeId) {
         self.answer.take_if(|answer| answer.host == revoked);
-        self.unproved = Unproved::NONE;
+        (self.unproved, self.in_order) = (Unproved::NONE, None);
         self.handle_connected(revoked);
     }
 

@@ -85,6 +85,8 @@ pub struct Child {
     answer: Option<Heard>,
     /// See [`Child::take_if_in_order`].
     unproved: Unproved<Heard>,
+    /// While the answer that is held is unproved: the last that was not, which outputs may still be following.
+    in_order: Option<Heard>,
     /// How many that it could not use have come from its host since.
     refusals: u8,
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until then.
@@ -172,6 +174,7 @@ impl Child {
             rhythm: None,
             answer: None,
             unproved: Unproved::NONE,
+            in_order: None,
             refusals: 0,
             fuller: None,
             widest: None,
