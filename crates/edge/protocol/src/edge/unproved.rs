@@ -3,6 +3,8 @@
 //! The host in use usually sends as much a moment later, or else the other passes it. If neither happens, the frame is taken
 //! all the same, and still renews equal values.
 
+use std::time::Duration;
+
 use super::{Heard, Rhythm};
 use crate::Instant;
 use crate::timing::{PATIENCE, SOONEST, TICK};
@@ -33,7 +35,12 @@ impl<T: AsRef<Heard>> Unproved<T> {
         self.due = self.waiting.as_ref().map_or(Instant::NEVER, |&(ref new, since)| {
             let (new, proved) = (new.as_ref(), since + rhythm.depth.clamp(TICK / 4, 2 * TICK));
             let last = rhythm.timing.lease().saturating_sub(rhythm.depth + TICK);
-            let oldest = if held.frame.answers.is_empty() { last.min(rhythm.limit) } else { last };
+            let oldest = match held.frame.answers.is_empty() {
+                true => last.min(rhythm.limit),
+                // An answer that changes nothing renews leases with no proof.
+                false if new.frame.rows == held.frame.rows => Duration::ZERO,
+                false => last,
+            };
             let reasons = [
                 new.has_more_than(held).then_some(proved),
                 new.frame.moves_beside(&held.frame).is_gt().then_some(proved.max(held.came + 2 * SOONEST)),
