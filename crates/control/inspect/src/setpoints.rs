@@ -66,13 +66,15 @@ impl Output {
         device.map(|device| saved.overrides_of(&device, name, stopped)).unwrap_or_default()
     }
 
-    /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed.
+    /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed,
+    /// but under a long lease it may well have its last value still.
     /// `None` for a state.
     pub fn standing(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Option<Standing> {
         let bounds = Allowed::from_iter(self.overrides(reported, world, saved).iter().map(|it| it.allowed));
         // Only its gateway knows a fail-safe that a schedule or a state bounds.
         let known = self.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
-        let failsafe = known.map(|failsafe| bounds.bound(failsafe).to_f64());
+        let is_long = |claim: &Output| world.programs.named(&claim.program).is_some_and(|it| it.timing.is_long());
+        let failsafe = known.filter(|_| !self.claims().any(is_long)).map(|failsafe| bounds.bound(failsafe).to_f64());
         let (revision, is_reported) = (self.latest_revision().0, reported.is_some());
         let mut standing =
             Standing { value: failsafe, number: None, source: Source::Presumed, version: 0, revision, is_reported };

@@ -49,7 +49,8 @@ impl Why {
         for Bound { name, owner, reason, allows } in &account.overrides {
             lines.push(format!("OVERRIDE {name}, by {owner}, keeps it {allows}: {reason}"));
         }
-        if !account.overrides.is_empty() && account.setpoint.is_some_and(|it| it.source == Source::Presumed) {
+        let is_unheard = matches!(account.reason, Reason::GatewaySilent | Reason::Unreachable { .. });
+        if !account.overrides.is_empty() && account.setpoint.map_or(is_unheard, |it| it.source == Source::Presumed) {
             lines.push("An override that was given since its gateway was last heard may not have reached it.".into());
         }
         if account.others.is_empty() {
@@ -200,10 +201,13 @@ fn reason(program: &str, account: &Account) -> Vec<String> {
         Reason::Partitioned { parent } => {
             vec![format!("It needs values from the site {parent}, none of whose hosts can be reached.")]
         }
+        Reason::GatewaySilent if account.setpoint.is_none() && !account.holds && account.state.is_none() => {
+            vec!["Its gateway does not answer. It keeps its last value until that lease ends, and then takes its fail-safe.".to_owned()]
+        }
         Reason::GatewaySilent => vec!["Its gateway does not answer.".to_owned()],
         Reason::WriteFailed { why } => vec![format!("Its gateway's driver cannot write it: {why}.")],
         Reason::Unreachable { hosts } => {
-            vec![format!("If none of {} is running it, the device has lapsed to its fail-safe.", hosts.join(", "))]
+            vec![format!("If none of {} is running it, the device is at its fail-safe once its lease has ended.", hosts.join(", "))]
         }
         Reason::Dropped { revision } => {
             vec![format!("Revision {revision} dropped this output, and left it unwritten.")]

@@ -245,11 +245,12 @@ impl Findings {
                 let who =
                     if rest.is_empty() { format!("{first} is") } else { format!("{} devices are", rest.len() + 1) };
                 let surely = if figures.has_a_known_failsafe { "" } else { "presumed to be " };
+                let when = if figures.may_have_a_lease { ", or will be when a lease ends" } else { "" };
                 self.add_for_all(
                     &["failsafe", name],
                     feeder,
                     &figures.failsafes,
-                    format!("{who} {surely}in fail-safe{on}."),
+                    format!("{who} {surely}in fail-safe{on}{when}."),
                 );
             }
             if let [first, rest @ ..] = &figures.unwritten[..] {

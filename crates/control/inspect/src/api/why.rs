@@ -128,7 +128,8 @@ pub enum Source {
     Failsafe,
     /// The lease ran out, and the device went to its fail-safe by itself.
     Lapsed,
-    /// Its gateway is not heard, or has only just started. Unless a host that is cut off serves it, it is at its fail-safe.
+    /// Its gateway is not heard, or has only just started. Unless a host that is cut off serves it, it is at its fail-safe
+    /// once its lease has ended. Under a lease of over 2 s no value is given.
     Presumed,
     /// Its gateway's driver cannot reach the device, or the device does not take the value.
     Unwritten,

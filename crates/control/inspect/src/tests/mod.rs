@@ -120,6 +120,15 @@ fn a_silent_gateway_is_named_and_its_devices_are_counted_as_in_failsafe() {
 }
 
 #[test]
+fn no_value_is_presumed_of_a_silent_gateway_under_a_long_lease() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM} lease 60 s."));
+    village.cut_off(&["bus/f1b5"]);
+    let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::GatewaySilent));
+    assert!(account.setpoint.is_none(), "{:?}", account.setpoint);
+    assert_eq!(village.row("limit", "f1i11"), ["", "presumed"]);
+}
+
+#[test]
 fn a_presumed_fail_safe_is_within_its_overrides() {
     let mut village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     village.cut_off(&["bus/f1b5"]);
