@@ -52,6 +52,31 @@ fn a_busy_gateway_pays_one_exchange_and_one_write_for_each_pace() {
     assert!(bytes_a_second(&outcome) < 125.0, "{}", bytes_a_second(&outcome));
 }
 
+/// A droop has no comparison. The first swell is a leap, and the second is not, since there has just been one as large.
+#[test]
+fn a_leap_and_the_first_move_after_a_rest_wait_for_no_pace() {
+    let rules = "limit(I, 5 * clamp((1.25 - V) / 0.05, 0, 1)) if inverter(I, B), bus(B, F, _), peak(F, V).";
+    let mut stage = declaring("lease 60 s. pace 10 s.", village(rules, 40.0));
+    swell(&mut stage, 4.0, 2.0);
+    swell(&mut stage, 37.0, 2.0);
+    let outcome = play(stage);
+    for inverter in outcome.inverters("feeder", "f1") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [4.0..4.4, 37.0..37.6]), "{:?}", cuts(&outcome, inverter));
+    }
+}
+
+#[test]
+fn a_deploy_waits_for_no_pace() {
+    let timing = "lease 60 s. pace 15 s.";
+    let program = |rules| declaring(timing, village(rules, 0.0)).0.program;
+    let stage = declaring(timing, village(CUT_IF_HOT, 12.0));
+    let outcome = play(stage.deploy(3.0, program("limit(I, 0) if inverter(I, _). limit(I, 0) if hot(I).")));
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("feeder", "f1") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [3.0..4.5]), "{:?}", cuts(&outcome, inverter));
+    }
+}
+
 #[test]
 fn news_is_as_quick_long_after_the_last_beat_and_with_the_first_host_dead() {
     for timing in ["lease 60 s. pace 2 s.", "lease 1 h. pace 1 min."] {

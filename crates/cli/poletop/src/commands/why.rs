@@ -207,7 +207,10 @@ fn reason(program: &str, account: &Account) -> Vec<String> {
         Reason::GatewaySilent => vec!["Its gateway does not answer.".to_owned()],
         Reason::WriteFailed { why } => vec![format!("Its gateway's driver cannot write it: {why}.")],
         Reason::Unreachable { hosts } => {
-            vec![format!("If none of {} is running it, the device is at its fail-safe once its lease has ended.", hosts.join(", "))]
+            vec![format!(
+                "If none of {} is running it, the device is at its fail-safe once its lease has ended.",
+                hosts.join(", ")
+            )]
         }
         Reason::Dropped { revision } => {
             vec![format!("Revision {revision} dropped this output, and left it unwritten.")]

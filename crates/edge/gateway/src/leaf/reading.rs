@@ -14,7 +14,7 @@ use poletop_protocol::{Frame, Places, Reading, Remote, Stir, Strays};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
-use super::drift::Drift;
+use super::drift::{Drift, Motion};
 use crate::devices::Devices;
 use crate::outside::Outside;
 use crate::sensors::SensorId;
@@ -134,8 +134,8 @@ impl Reader {
         let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes_of(&charge.duty)]);
         if let Some(last) = &self.last {
             stirs.clone_from(&last.stirs);
-            let drifted = if charge.has_rare_answers() { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
-            let is_news = count_stirs(&charge.duty, (&last.rows, &rows), (bands, &drifted), &mut stirs);
+            let motions = if charge.has_rare_answers() { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
+            let is_news = count_stirs(&charge.duty, (&last.rows, &rows), (bands, &motions), &mut stirs);
             news = last.news.wrapping_add(is_news.into());
             moves = last.moves.wrapping_add((stirs != last.stirs).into());
         }
@@ -208,13 +208,14 @@ fn editions(devices: &Devices) -> (u64, u64) {
 }
 
 /// Counts one for each lane in which a reading has come, gone, left its bands or drifted since the last frame. Says if there is any news.
+/// A leap, or a schedule's next row, is news if it would otherwise wait for a pace.
 fn count_stirs(
     duty: &Duty,
     (last, new): (&Rows, &Rows),
-    (mut bands, drifted): (&[Band], &[usize]),
+    (mut bands, motions): (&[Band], &[(usize, Motion)]),
     stirs: &mut [Stir],
 ) -> bool {
-    let (inputs, mut word) = (&duty.inputs, 0);
+    let (inputs, is_paced, mut word) = (&duty.inputs, duty.timing.pace() > TICK, 0);
     let widths = || inputs.iter().map(|input| input.columns.len());
     let mut steps: SmallVec<[Stir; 1]> = smallvec![Stir::default(); stirs.len()];
     for (input, (was, is)) in inputs.iter().zip(split_readings(last, widths()).zip(split_readings(new, widths()))) {
@@ -223,8 +224,9 @@ fn count_stirs(
         for (at, (&was, &is)) in was.into_iter().flatten().zip(is.into_iter().flatten()).enumerate() {
             let band = own.get(at).copied().unwrap_or(Band::busy(was));
             is_news |= band.firm.contains(was) != band.firm.contains(is);
-            has_moved |= is != was && !(band.calm.contains(is) && band.calm.contains(was));
-            has_moved |= input.lane < duty.depth && drifted.contains(&word);
+            let is_a_move = is != was && !(band.calm.contains(is) && band.calm.contains(was));
+            is_news |= is_a_move && is_paced && (input.is_scheduled || motions.contains(&(word, Motion::Leap)));
+            has_moved |= is_a_move || input.lane < duty.depth && motions.contains(&(word, Motion::Drift));
             word += 1;
         }
         let step = &mut steps[usize::from(input.lane)];

@@ -45,6 +45,8 @@ pub struct Caller {
     owed: Instant,
     /// Whether the answer has moved since it was last sent.
     has_moved: bool,
+    /// When one that had moved was last sent.
+    moved: Instant,
     /// When it was last sent a move that it was not waiting for.
     pub told_move: Instant,
     /// How many more times its answer may go unasked.
@@ -142,6 +144,7 @@ impl Caller {
             asked: (0, Instant::LONG_AGO),
             owed: Instant::NEVER,
             has_moved: false,
+            moved: Instant::LONG_AGO,
             told_move: Instant::LONG_AGO,
             repeats: 0,
             sent: None,
@@ -297,7 +300,12 @@ impl Caller {
             // Its outputs may be about to do without the gateway that is back.
             let is_pressing = is_fuller && now < self.owed.min(self.moves.ready_at()) && self.news.take_spare(now);
             let as_news = if change == Change::News { self.news.ready_at() } else { Instant::NEVER };
-            self.owe(if is_pressing { now } else { self.moves.ready_at().max(self.wave(rhythm, now).min(as_news)) });
+            // The other gateways that see the same event have yet to be heard.
+            let as_the_first = if rhythm.has_rested(now, self.moved) { now + rhythm.linger } else { Instant::NEVER };
+            let may_wait = self.sent.as_ref().is_some_and(|sent| answer.differs_only_in_values(sent));
+            let paced =
+                if may_wait { self.wave(rhythm, now).min(as_news).min(as_the_first) } else { Instant::LONG_AGO };
+            self.owe(if is_pressing { now } else { self.moves.ready_at().max(paced) });
         }
     }
 
@@ -348,7 +356,10 @@ impl Caller {
             Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
             Timer::Renewal => {
                 let sent = self.sent.as_ref()?;
-                let waits_from = if self.owed < Instant::NEVER { Duration::ZERO } else { self.schedule.renewal };
+                // An echo before the end of a wave would have only some of its moves, and another would have to follow.
+                let is_paced = self.is_gateway && service.rhythm.step().is_some();
+                let is_waiting = self.owed < Instant::NEVER && !is_paced;
+                let waits_from = if is_waiting { Duration::ZERO } else { self.schedule.renewal };
                 let age = self.schedule.worth_from(answer?.oldest - sent.oldest)?.max(waits_from);
                 let (gap, until) =
                     if self.schedule.is_full() { (2 * TICK, self.chosen_until) } else { (TICK / 4, listens_until) };
@@ -452,7 +463,9 @@ impl Caller {
         let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < self.schedule.lease);
         if let Some(answer) = answer {
             self.moves.take(now);
-            self.has_moved = false;
+            if std::mem::take(&mut self.has_moved) {
+                self.moved = now;
+            }
             if self.is_alarmed(now) && self.sent.as_ref().is_some_and(|sent| answer.oldest - sent.oldest >= PACE) {
                 self.repeats = REPEATS;
             }

@@ -48,6 +48,7 @@ impl Child {
 
     /// Holds an answer that [`Child::hear`] has given.
     pub fn take(&mut self, answer: Heard) {
+        self.note_moves_in(&answer);
         if answer.frame.oldest >= (self.answers_oldest() + TICK / 4).max(answer.came - self.timing.lease()) {
             self.answered = answer.came;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Change, Child, Role};
-use crate::edge::{Awaiting, Peers, Post, Queue, Rhythm, Schedule};
+use crate::edge::{Awaiting, Heard, Peers, Post, Queue, Rhythm, Schedule};
 use crate::timing::{PACE, PATIENCE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
@@ -122,10 +122,24 @@ impl Child {
 
     /// No move goes sooner. A part's moves are its gateways', and so come in waves already.
     fn wave(&self) -> Instant {
-        let is_paced = self.role == Role::Gateway && self.sent.is_some() && self.stirred < Instant::NEVER;
-        self.rhythm
-            .filter(|it| is_paced && it.step().is_some())
-            .map_or(Instant::LONG_AGO, |it| it.wave_from(self.stirred))
+        let (Some(rhythm), Some(old), Some(new)) = (self.rhythm, &self.sent, &self.offered) else {
+            return Instant::LONG_AGO;
+        };
+        let is_the_first = self.change != Change::None && rhythm.has_rested(self.stirred, self.moved);
+        let waits =
+            self.is_paced() && self.stirred < Instant::NEVER && !is_the_first && new.differs_only_in_values(old);
+        if waits { rhythm.wave_from(self.stirred) } else { Instant::LONG_AGO }
+    }
+
+    pub(super) fn is_paced(&self) -> bool {
+        self.role == Role::Gateway && self.rhythm.is_some_and(|it| it.step().is_some())
+    }
+
+    /// While other gateways move, the scope is not at rest, and its own moves go in the waves.
+    pub(super) fn note_moves_in(&mut self, answer: &Heard) {
+        if self.is_paced() && self.answer.as_ref().is_some_and(|held| held.frame.moves != answer.frame.moves) {
+            self.moved = answer.came;
+        }
     }
 
     fn has_just_begun(&self) -> bool {
