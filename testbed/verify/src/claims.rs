@@ -91,7 +91,10 @@ impl Claims {
             for (device, writes) in devices {
                 let mut log = Log::default();
                 let events = self.0.get(&(output.as_str().into(), device.clone())).into_iter().flatten();
-                let mut own = writes.iter().filter(was_made_by_it).peekable();
+                // A later start may end such a write under a later revision.
+                let versions = BTreeSet::from_iter(writes.iter().filter(was_made_by_it).map(|write| write.version));
+                let ends_one = |write: &Write| write.source == Source::Lapse && versions.contains(&write.version);
+                let mut own = writes.iter().filter(|write| was_made_by_it(write) || ends_one(write)).peekable();
                 for event in events.filter(|event| event.program == *name) {
                     std::iter::from_fn(|| own.next_if(|write| write.at <= event.at)).for_each(|&it| log.add_own(it));
                     log.add(event);

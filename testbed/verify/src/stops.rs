@@ -21,20 +21,25 @@ struct Held {
 }
 
 /// Under the `first` revision that the stop may have met, and all later ones. A fact can change a fail-safe.
+/// It may also hold a device that had left the grid model by then, whose gateway had yet to hear of that.
 pub fn stopped_outputs(record: &Record, first: Option<&Revision>) -> Vec<(Override, Members)> {
     let first = first.copied().unwrap_or_default();
     let none = || record.revisions.range(first..).map(|(&revision, _)| (revision, BTreeMap::new())).collect();
-    let (mut all, mut held) = (BTreeMap::<(String, Allowed), Members>::new(), Vec::new());
+    let (mut all, mut held) = (BTreeMap::<(String, Allowed, bool), Members>::new(), Vec::new());
     for (&revision, saved) in &record.revisions {
         keep_the_dropped(&mut held, saved);
         held.extend(held_under(saved));
         let gateways = Gateways::of(&saved.grid);
-        for Held { output, table, device, allowed } in held.iter().filter(|_| revision >= first) {
-            let members = all.entry((output.clone(), *allowed)).or_insert_with(none);
-            members.entry(revision).or_default().insert(device.clone(), gateways.name(table, device));
+        for Held { output, table, device, allowed } in &held {
+            let is_earlier = revision < first;
+            if !is_earlier || record.revisions.get(&first).is_some_and(|it| it.grid.find(table, "id", device).is_none())
+            {
+                let members = all.entry((output.clone(), *allowed, is_earlier)).or_insert_with(none);
+                members.entry(revision).or_default().insert(device.clone(), gateways.name(table, device));
+            }
         }
     }
-    let as_an_override = |((output, allowed), members)| (Override { output, allowed, ..Override::stop() }, members);
+    let as_an_override = |((output, allowed, _), members)| (Override { output, allowed, ..Override::stop() }, members);
     all.into_iter().map(as_an_override).collect()
 }
 

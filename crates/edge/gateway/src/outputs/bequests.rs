@@ -61,6 +61,11 @@ impl Port {
         self.bequest = self.newest_plan().zip(timing.map(|timing| now + timing.lease()));
     }
 
+    /// For a device that has left. Its timer has the fail-safe of that lease, and an old disk may have another.
+    pub(super) fn is_left_to_its_timer(&self, out: &Outside) -> bool {
+        self.bequest.is_some() && !self.bounding.is_overridden() && self.has_own_timer(self.writer.slowest.lease(), out)
+    }
+
     /// Whether that lease is still to be left to the device. A change may have made its value or its fail-safe wrong.
     pub(super) fn keeps_its_bequest(&self, out: &mut Outside) -> bool {
         let declared = self.assigned.as_ref().and_then(|(revision, kind)| Some((*revision, kind.failsafe()?)));

@@ -83,6 +83,10 @@ impl Port {
             Right::Failsafe | Right::Write if self.assigned.is_none() => {}
             _ => return,
         }
+        if self.assigned.is_none() && self.is_left_to_its_timer(out) {
+            self.writer.owed = None;
+            return;
+        }
         // An override bounds the fail-safe, but is no reason to replace a settled value at a device that has left.
         if self.assigned.is_none() && self.bounding.is_overridden() {
             let (device, output) = (self.device.clone(), self.name.clone());

@@ -68,6 +68,23 @@ fn a_deploy_ends_a_lease_that_the_last_start_has_left() {
 }
 
 #[test]
+fn an_old_disks_failsafe_ends_no_lease_at_a_device_that_has_left_and_has_its_own_timer() {
+    for has_own_timer in [true, false] {
+        let mut rig = controlled(has_own_timer);
+        let (old, timing) = (rig.disk.clone(), rig.hosts[0].plan.timing);
+        rig.deploy(Plan { timing, ..Plan::new(2, [leased("limit", 0.0)]) });
+        rig.answer(0, [set(0.0)]);
+        rig.written();
+        rig.hosts.iter_mut().for_each(|host| host.plan = Plan::new(3, []));
+        rig.restart(old);
+        note_timer(&mut rig, has_own_timer);
+        crate::moves::take_the_device(&mut rig);
+        rig.wait(START * 2);
+        assert_eq!(rig.written(), Vec::from_iter((!has_own_timer).then_some((1.5, Lapse))));
+    }
+}
+
+#[test]
 fn a_move_waits_for_the_pace_and_news_does_not() {
     let mut rig = controlled(false);
     rig.answer(0, Answer { news: Some(1_000), ..[set(10.0)].into() });
