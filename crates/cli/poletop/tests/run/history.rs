@@ -238,7 +238,7 @@ fn lost_energy_has_the_causes_that_the_plant_saw() {
     let historian = Historian::start(&trial);
     assert!(matches!(run.0.wait().unwrap().code(), Some(0 | VOID)), "the run broke a promise");
 
-    // The plant's own loss in each moment, shared out by the limits that it then held.
+    // The plant's own loss in each moment, shared out by how far below the sun were the limits that it then held.
     let record = poletop_record::Record::load(&trial.path("record")).unwrap();
     let (quality, inverters) = (&record.plant.totals.quality, poletop_language::Grid::load(&grid).unwrap());
     let rated_kw = |id| inverters.find("inverter", "id", id).map(|(it, row)| it.cell(row, 2).parse::<f64>().unwrap());
@@ -246,7 +246,7 @@ fn lost_energy_has_the_causes_that_the_plant_saw() {
     for (moment, nth) in quality.course.iter().zip(0..) {
         let steps = (0..10).map(|step| (f64::from(nth) + (f64::from(step) + 0.5) / 10.0) * quality.moment_s);
         let limits = steps.flat_map(|at| crate::trial::held(&record, crate::trial::second(&record, at)));
-        let withheld = Vec::from_iter(limits.map(|((_, id), write)| {
+        let held = Vec::from_iter(limits.map(|((_, id), write)| {
             let rated_kw = rated_kw(id).unwrap();
             let cause = match (10.0 * write.value.to_f64() / rated_kw).round() {
                 0.0 => "override,works",
@@ -254,8 +254,10 @@ fn lost_energy_has_the_causes_that_the_plant_saw() {
                 4.0 => "program,market",
                 _ => "program,main",
             };
-            (cause, rated_kw)
+            (cause, rated_kw, write.value.to_f64())
         }));
+        let sun = 10.0 * moment.available_w as f64 / 1e3 / held.iter().map(|it| it.1).sum::<f64>();
+        let withheld = Vec::from_iter(held.iter().map(|&(cause, rated, kw)| (cause, (sun * rated - kw).max(1e-9))));
         let lost_kwh = (moment.available_w - moment.output_w) as f64 * quality.moment_s / 3.6e6;
         let total: f64 = withheld.iter().map(|it| it.1).sum();
         withheld.into_iter().for_each(|(cause, kw)| *truth.entry(cause).or_default() += lost_kwh * kw / total);

@@ -53,6 +53,7 @@ pub fn consent_to(mut shelved: Vec<Shelved>, allowed: &[String]) -> Result<(), D
 
 /// What a change of the programs' texts takes from the rows of a fact or a schedule that has any effect.
 pub fn loss_of_effect(old: &[Program], new: &[Program], name: &str) -> Option<String> {
+    let are_several = old.len() > 1;
     old.iter().find_map(|old| {
         let relation = &old.relations[old.relation_named(name)?];
         let effect = Some(Effect::of(old, relation)).filter(|effect| !effect.is_none())?;
@@ -63,6 +64,7 @@ pub fn loss_of_effect(old: &[Program], new: &[Program], name: &str) -> Option<St
                 Some(successor) => effect.loss(new, &Effect::of(new, successor), noun),
             };
         match successor(old, new) {
+            Some(new) if are_several => loss_in(new).map(|why| format!("in {}, {why}", old.name)),
             Some(new) => loss_in(new),
             // Another may have taken over from it.
             None => new.iter().all(|it| loss_in(it).is_some()).then(|| format!("{} would be removed", old.name)),
@@ -84,18 +86,20 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
         }
         let successor = declared_facts(&new).find(|it| it.name == fact.name);
         let rows = || counted_on(fact, &old_model, before);
+        let is_obeyed = news.len() > 1 && news.iter().any(|new| !Effect::of(new, fact).is_none());
         let (rows, why) = match loss_of_effect(olds, news, &fact.name) {
+            Some(why) if is_obeyed => return losing(fact, &rows(), "part of ", &format!(", since {why}")),
             Some(why) => (rows(), why),
             None if are_read_alike([fact, successor?], [&old_model, &new_model]) => return None,
             None => displaced(rows(), successor?, &new_model, after),
         };
-        losing(fact, &rows, &format!(", since {why}"))
+        losing(fact, &rows, "", &format!(", since {why}"))
     };
     let narrowed = |fact: &Relation, (old, new): (&Program, &Program)| {
         let line_for = |layer: &Layer| layer.put.as_ref().and_then(|_| narrowed_rule(old, new, &fact.name, &layer.row));
         let rows = Vec::from_iter(counted_on(fact, &old_model, before).into_iter().filter(|it| line_for(it).is_some()));
         let line = line_for(rows.first()?).filter(|_| !Effect::of(old, fact).is_none())?;
-        losing(fact, &rows, &format!(" wherever the new condition of the rule on line {line} fails"))
+        losing(fact, &rows, "", &format!(" wherever the new condition of the rule on line {line} fails"))
     };
     declared_facts(&old)
         .filter_map(|fact| shelved(fact).or_else(|| pairs().find_map(|pair| narrowed(fact, pair))))
@@ -105,11 +109,11 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
 }
 
 /// `None` if there are no rows.
-fn losing(fact: &Relation, rows: &[Layer], how: &str) -> Option<Shelved> {
+fn losing(fact: &Relation, rows: &[Layer], part: &str, how: &str) -> Option<Shelved> {
     let first = spell(&fact.name, &rows.first()?.row);
     let what = match rows.len() - 1 {
-        0 => format!("`{first}` would lose its effect{how}"),
-        more => format!("`{first}` and {} would lose their effect{how}", counted(more, "other row")),
+        0 => format!("`{first}` would lose {part}its effect{how}"),
+        more => format!("`{first}` and {} would lose {part}their effect{how}", counted(more, "other row")),
     };
     Some(Shelved { fact: fact.name.clone(), what })
 }

@@ -145,6 +145,14 @@ fn a_fact_that_another_program_takes_over_loses_no_effect_by_a_removal() {
 }
 
 #[test]
+fn a_fact_that_one_of_two_programs_gives_up_loses_only_part_of_its_effect() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(put("market_cap inverter=f1i0 kw=1"));
+    cluster.save(deploy("trading.rules", &text("market", 4).replace("program market", "program trading")));
+    cluster.assert_refuses(edition("trading", 4), "would lose part of its effect, since in trading, ");
+}
+
+#[test]
 fn a_change_that_any_program_refuses_is_refused() {
     let mut cluster = Cluster::of_three_teams();
     let clash = text("market", 4) + " fact thermal_cap(inverter; amps: number) at inverter.";
