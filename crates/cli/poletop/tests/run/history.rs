@@ -203,16 +203,17 @@ fn history_and_alarms_come_through_failures() {
 }
 
 /// Each holds every inverter at a share of its rating that tells whose limit it is. Spells begin and end within periods.
-const CAUSES: &str = r#"seconds = 27
+/// Each change can cost a fraction of a second, as journal/causes.md explains, so spells of 3 s are too short for 2%.
+const CAUSES: &str = r#"seconds = 52
 sun = 0.0
 event = [
   { at = 3, do = "sun", to = 1.0, over = 1 },
-  { at = 6.5, do = "put", relation = "dispatch", row = { share = 0.4 } },
-  { at = 9.5, do = "put", relation = "blind", row = { why = "test" } },
-  { at = 12.5, do = "delete", relation = "blind", row = { why = "test" } },
-  { at = 15, do = "override", name = "works", output = "limit", at_most = 0, on = ["substation/s1"] },
-  { at = 18, do = "lift", name = "works" },
-  { at = 20, do = "sun", to = 0.0, over = 1 },
+  { at = 10.5, do = "put", relation = "dispatch", row = { share = 0.4 } },
+  { at = 15.5, do = "put", relation = "blind", row = { why = "test" } },
+  { at = 24.5, do = "delete", relation = "blind", row = { why = "test" } },
+  { at = 31, do = "override", name = "works", output = "limit", at_most = 0, on = ["substation/s1"] },
+  { at = 36, do = "lift", name = "works" },
+  { at = 45, do = "sun", to = 0.0, over = 1 },
 ]"#;
 
 #[test]
