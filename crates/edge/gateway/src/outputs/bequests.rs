@@ -10,6 +10,7 @@ use poletop_plan::{DeviceName, Timing};
 use poletop_protocol::timing::PATIENCE;
 
 use super::{Outputs, Port, PortId};
+use crate::authority::Right;
 use crate::outside::Outside;
 use crate::{Gateway, Instant};
 
@@ -64,6 +65,13 @@ impl Port {
     /// For a device that has left. Its timer has the fail-safe of that lease, and an old disk may have another.
     pub(super) fn is_left_to_its_timer(&self, out: &Outside) -> bool {
         self.bequest.is_some() && !self.bounding.is_overridden() && self.has_own_timer(self.writer.slowest.lease(), out)
+    }
+
+    /// With no permit it can obey no answer, so the lease that it was left must not go on for long. The rules may want a cut.
+    pub(super) fn note_an_answer(&mut self, now: Instant) {
+        if let Some((_, until)) = self.bequest.as_mut().filter(|_| self.right == Right::Failsafe) {
+            *until = (*until).min(now + PATIENCE);
+        }
     }
 
     /// Whether that lease is still to be left to the device. A change may have made its value or its fail-safe wrong.

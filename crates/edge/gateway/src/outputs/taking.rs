@@ -45,6 +45,7 @@ impl Outputs {
 
     /// Notes that hosts answer for the output, whatever becomes of this answer.
     fn hear(&mut self, port: PortId, offer @ Offer { kind, command, grant, .. }: &Offer, now: Instant) -> Standing {
+        self.ports[port.own()].note_an_answer(now);
         let port = &mut self.ports[port];
         if !port.right.covers(kind) || grant.revision < port.floor {
             return Standing::OUT_OF_SERVICE;

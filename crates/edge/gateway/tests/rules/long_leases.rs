@@ -59,6 +59,18 @@ fn a_start_that_gets_no_answer_writes_the_failsafe_once_the_lease_must_have_ende
 }
 
 #[test]
+fn a_start_that_has_answers_and_no_permit_to_obey_them_soon_writes_the_failsafe() {
+    let mut rig = controlled(true);
+    rig.keepers.permits_left = 0;
+    upgrade(&mut rig, true);
+    rig.wait(START * 2);
+    assert_eq!(rig.written(), []);
+    rig.answer(0, [set(2.0)]);
+    rig.wait(ms(2_100));
+    assert_eq!(rig.written().first(), Some(&(1.5, Lapse)));
+}
+
+#[test]
 fn a_deploy_ends_a_lease_that_the_last_start_has_left() {
     let mut rig = controlled(true);
     upgrade(&mut rig, true);
