@@ -52,6 +52,9 @@ where `1dd232bf` had held them. A warning in `check` was all that we had.
 The differential tests found the one hole, in 3 of their random programs. Below a silent site everything from above is marked, though it may be `optional`, so a latch's value there is the reference's on no cut.
 A gateway now takes such a value only from an answer that has been to the root.
 
+A third tester (a model) then merged the latch with a droop in a view, `allowed(I, min …)`, which the dead sensor marked as a whole. A device's own latch passes such a view by being unfolded into the output's rule.
+That would have each inverter of a feeder read each of its buses' latches, and a large grid would no longer compile. So each rule on the way is copied into a hidden view instead, which at most doubles it. The unfolding only decides whether that is sound.
+
 **What is left.** With the hosts or the latch's own gateway out of reach, the output has its fail-safe, as in every release. A gateway that starts while it is cut off sees the same whether the bus's latch has tripped or not, and
 promise 2 demands the fail-safe in one of those runs. An output with no `take`, other than `limit`, has no tighter side, so it fails safe, and `check` says so.
 

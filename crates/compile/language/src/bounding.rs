@@ -90,22 +90,27 @@ impl Program {
     /// The other rules of leased outputs that read a state, each with the way in which its output is tightened. A gateway cannot
     /// work them out alone. But while hosts answer, each binding that lacks no reading goes on holding an output that lacks one.
     pub fn latches(&self) -> BTreeMap<RuleId, Take> {
-        let is_a_latch = |it: &Relation| is_a_bounding_state(it) && !it.is_timer();
         if !self.relations.iter().any(is_a_latch) {
             return BTreeMap::new();
         }
-        let (own, dependence) = (OwnRows::of_all(self), Dependence::within_a_run(self));
+        let (own, reads_a_latch) = (OwnRows::of_all(self), self.readers_of_latches());
         let latch = |(id, rule): (RuleId, &Rule)| {
             let head = &self.relations[rule.head];
             let Kind::Output { take } = head.kind else { return None };
             let is_leased = head.role == Role::Plain && !rule.failsafe && self.is_bounded_by_states(rule.head);
             let is_an_own_bound = take.is_some() && own.are_all_that_is_read(rule);
             let take = take.or((head.known_name() == LIMIT).then_some(Take::Min));
-            let behind = || dependence.behind(rule.reads().map(|atom| atom.relation));
-            let reads_a_latch = || behind().into_iter().any(|it| is_a_latch(&self.relations[it]));
-            Some((id, take.filter(|_| is_leased && !is_an_own_bound && reads_a_latch())?))
+            Some((id, take.filter(|_| is_leased && !is_an_own_bound && reads_a_latch(rule))?))
         };
         self.rules.iter().enumerate().filter_map(latch).collect()
+    }
+
+    /// Tells whether a rule reads a state other than a timer, however indirectly.
+    pub(crate) fn readers_of_latches(&self) -> impl Fn(&Rule) -> bool {
+        let dependence = Dependence::within_a_run(self);
+        move |rule| {
+            dependence.behind(rule.reads().map(|it| it.relation)).iter().any(|&it| is_a_latch(&self.relations[it]))
+        }
     }
 
     fn loose_rules(&self, own: &OwnRows, is_a_cause: fn(&Relation) -> bool) -> Vec<(RuleId, RelationId)> {
@@ -164,6 +169,10 @@ fn is_an_order(relation: &Relation) -> bool {
     relation.kind == Kind::Fact || relation.role == Role::Schedule
 }
 
+fn is_a_latch(relation: &Relation) -> bool {
+    is_a_bounding_state(relation) && !relation.is_timer()
+}
+
 fn is_a_bounding_state(relation: &Relation) -> bool {
     relation.is_state() && !relation.stands
 }
@@ -173,7 +182,7 @@ impl<'p> OwnRows<'p> {
         OwnRows::of(program, |it| it.role == Role::Schedule)
     }
 
-    fn of_all(program: &'p Program) -> Self {
+    pub fn of_all(program: &'p Program) -> Self {
         OwnRows::of(program, |it| it.role == Role::Schedule || is_a_bounding_state(it))
     }
 
@@ -194,7 +203,7 @@ impl<'p> OwnRows<'p> {
     }
 
     /// Of a rule of an output.
-    fn are_all_that_is_read(&self, rule: &Rule) -> bool {
+    pub fn are_all_that_is_read(&self, rule: &Rule) -> bool {
         self.keeps_to(rule, 0)
     }
 

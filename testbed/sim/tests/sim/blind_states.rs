@@ -96,6 +96,8 @@ fn a_dead_sensor_lifts_no_latch_of_a_bus_or_a_neighbour_nor_one_with_no_take() {
         "limit(I, 5) if inverter(I, _). limit(I, 0.25) if inverter(I, B), bus_trip(B, 1).",
         "limit(I, 5) if inverter(I, _), not hot(I). limit(I, 0.25) if inverter(I, B), bus(B, F, _), any_trip(F).",
         "limit(I, 5 - 4.75 * T) if trip(I, T).",
+        "cap(F, min 0.25) if bus(B, F, _), bus_trip(B, 1). cap(F, min 5) if peak(F, _).
+        allowed(I, Kw) if inverter(I, B), bus(B, F, _), cap(F, Kw). limit(I, Kw) if allowed(I, Kw).",
     ];
     for (way, rules) in ways.into_iter().enumerate() {
         let mut stage = village(&[latches, rules].concat(), 11.0);

@@ -22,6 +22,7 @@ mod holds;
 mod homes;
 mod lints;
 mod measured;
+mod merged_latches;
 mod missing_timers;
 mod ranges;
 mod rules;
@@ -97,6 +98,7 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
         checker.enforce_ranges();
         checker.add_rules_for_missing_timers();
         checker.add_unfolded_bounds();
+        checker.add_ways_round_merging_views();
         checker.add_abstentions();
         checker.outline_static_sweeps();
     }
