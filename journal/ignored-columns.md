@@ -59,3 +59,5 @@ The lists now say what is harmless, and no longer what is harmful. A mistake in 
 
 The guesses about unnamed columns, such as a bare count beside a date, have gone, since those columns are now refused anyway. A `put` has the same rule, and also passes the columns that the fact's saved file has.
 `each_column_that_is_ignored_is_named…` became `a_column_is_passed_over_only_if…`, in which `Generating Unit`, `stop` and `Power Factor` need `--ignore`.
+
+A tester (a model) then found that `Unit Name` passed for a label, and `denoted_in` for a note. A label may now have no word that names a qualifier, and `note` must be a whole word.

@@ -91,6 +91,7 @@ These came with the cures of the last wrong values.
 | `phantom` goes by what a plan computes. The compiler's wiring takes no latch's value below a silent site. | So does the gateway. Neither changes anything for a program with no such latch. |
 | Three columns of a schedule's test need `--ignore`. | [They are not understood](ignored-columns.md#a-column-must-be-understood), so they are refused without it. |
 | `stale` allows a start with an old disk its own program's `stop` value, once a stop has been given. | Seed 79930026. It is a new excuse, for one value of one write, and a doctored record shows both limits. |
+| Four more corrections of the judges, for runs with several programs. | [Five seeds](bugs/six-seeds-of-the-fourth-round.md) showed them. None has a doctored record. |
 | The search lets keepers refuse a deploy that declares an output `hold` after a stop. | Its stops now hold those outputs. Before, they tested none. |
 
 ## The 21 rows of wrong or missed values

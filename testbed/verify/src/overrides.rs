@@ -133,6 +133,12 @@ impl Imposed<'_> {
             && (self.terms.is_a_stop() || self.members.values().any(|members| members.contains_key(device)))
     }
 
+    /// Whether a named program has ever claimed it among these rows. It stays in the plan when it loses its last claim.
+    pub fn had_a_claim(&self, record: &Record, device: &str) -> bool {
+        let merged = crate::claims::merged_from(record).into_iter().flat_map(|from| record.revisions.range(from..));
+        merged.filter_map(|(_, saved)| members(saved, &self.terms)).any(|it| it.gateways.contains_key(device))
+    }
+
     fn must_cover(&self, device: &str, revision: Revision, at: Time) -> bool {
         self.members.range(..=revision).next_back().is_some_and(|(_, members)| members.contains_key(device))
             || self.confirmed_by(device).is_some_and(|confirmed| confirmed <= at)

@@ -292,7 +292,14 @@ fn a_file_is_not_put_if_a_column_that_is_not_read_qualifies_its_rows() {
     ] {
         assert!(error(column, cell).unwrap().contains("is not read, and seems to say"), "{column}");
     }
-    for (column, cell) in [("Einheit", "MW"), ("status", "annulé"), ("aktiv", "nein")] {
+    for (column, cell) in [
+        ("Einheit", "MW"),
+        ("status", "annulé"),
+        ("aktiv", "nein"),
+        ("Unit Name", "MW"),
+        ("denoted_in", "W"),
+        ("KW", "1"),
+    ] {
         assert!(error(column, cell).unwrap().contains("may change what this row means"), "{column}");
     }
     assert_eq!([("Crew Name", "Ada"), ("Einheit", "")].map(|(column, cell)| error(column, cell)), [None, None]);

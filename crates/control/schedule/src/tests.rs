@@ -281,6 +281,8 @@ fn no_column_that_changes_the_meaning_of_a_row_is_ignored() {
         ("2027-01-19 14:00", "status", "annulé"),
         ("2027-01-19 14:00", "unit", "Megavatios"),
         ("2027-01-19 14:00", "run_mode", "test"),
+        ("2027-01-19 14:00", "Status Name", "cancelled"),
+        ("2027-01-19 14:00", "denoted_in", "W"),
         ("2027-01-19 14:00", "", "MW"),
     ] {
         let error =

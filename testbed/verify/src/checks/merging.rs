@@ -30,7 +30,7 @@ pub fn check(record: &Record, claims: &Claims, overrides: &Overrides) -> Tallies
         let events = claims.0.get(&(history.output.into(), history.device.into())).map_or(&[][..], Vec::as_slice);
         let (bounds, (starts, writer, last, take, granted)) = (overrides.of(&history), Default::default());
         let mut judge =
-            Judge { history, bounds, merged_from, starts, writer, last, take, granted, tallies: &mut tallies };
+            Judge { history, events, bounds, merged_from, starts, writer, last, take, granted, tallies: &mut tallies };
         let times = events.iter().map(|event| event.at).merge(history.writes.iter().map(|write| write.at));
         let mut events = events.iter().peekable();
         for at in times.dedup() {
@@ -100,6 +100,7 @@ struct Held {
 
 struct Judge<'a, 't> {
     history: History<'a>,
+    events: &'t [Event],
     bounds: Bounds<'t, 'a>,
     merged_from: Option<Revision>,
     starts: BTreeMap<usize, BTreeMap<ProgramName, Standing>>,
@@ -115,15 +116,21 @@ struct Judge<'a, 't> {
 impl Judge<'_, '_> {
     /// Says whether it is the writer's.
     fn follow(&mut self, &Event { at, start, ref program, step }: &Event) -> bool {
+        let has_claimed = |version| {
+            let is_it =
+                |it: &Event| matches!(it.step, Step::Claims(claim) if (it.start, claim.version) == (start, version));
+            self.events.iter().any(is_it)
+        };
         let programs = self.starts.entry(start).or_default();
         match step {
             Step::Assigned(failsafe) => {
+                // An earlier start's write does not keep an output in service.
                 let was_mains = self
                     .history
                     .until(at)
                     .iter()
                     .rfind(|it| it.at < at)
-                    .is_some_and(|it| Some(it.revision) < self.merged_from);
+                    .is_some_and(|it| Some(it.revision) < self.merged_from && has_claimed(it.version));
                 let is_in_service = was_mains || programs.values().any(Standing::is_numbered);
                 let unheard = Standing::Unheard(failsafe, is_in_service.then(|| at + WITHIN));
                 if let Standing::Unheard(known, _) = programs.entry(program.clone()).or_insert(unheard) {

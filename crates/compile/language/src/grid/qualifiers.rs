@@ -30,7 +30,7 @@ const VOID: &[&str] = &[
 const SOUND: &[&str] = &["ok", "active", "approved", "confirmed", "enabled", "final", "firm", "published", "valid"];
 const INWARDS: &[&str] = &["import", "consumption", "charge", "load"];
 const OUTWARDS: &[&str] = &["export", "generation", "discharge"];
-/// Parts of the names of columns that are ignored whatever they hold.
+/// Words in the names of columns that are ignored whatever they hold.
 const REMARKS: &[&str] = &["note", "comment", "remark"];
 /// The last words of columns that only tell whose or what a row is, as in `Site Name` and `issued_by`.
 const LABELS: &str = "name id label description reason ticket reference ref source author by crew owner operator customer \
@@ -151,7 +151,7 @@ impl Qualifier {
 }
 
 pub fn is_a_remark(column: &str) -> bool {
-    REMARKS.iter().any(|part| column.to_lowercase().contains(part))
+    words(column).iter().any(|word| REMARKS.contains(&word.trim_end_matches('s')))
 }
 
 /// Whether it only describes its row: by its last word, or since it is named like one of the program's tables or their columns.
@@ -159,8 +159,8 @@ pub fn is_a_label(column: &str, program: &Program) -> bool {
     let tables = program.relations.iter().filter(|it| it.kind == Kind::Table);
     let mut names = tables.flat_map(|it| it.columns.iter().map(|column| &column.name).chain([&it.name]));
     let words = words(column.split(['(', '[']).next().unwrap_or_default());
-    names.any(|name| are_alike(name, column))
-        || words.last().is_some_and(|it| LABELS.split(' ').any(|label| label == it))
+    let is_a_label = words.last().is_some_and(|it| LABELS.split(' ').any(|label| label == it));
+    names.any(|name| are_alike(name, column)) || is_a_label && words.iter().all(|it| Qualifier::called(it).is_none())
 }
 
 /// In lower case. `EventStatus`, `event_status` and `Event Status` all have two.
@@ -227,11 +227,11 @@ impl Grid {
     ) {
         let is_saved =
             |name: &str| self.sheets.get(&fact.name).is_some_and(|it| it.header().any(|own| are_alike(own, name)));
-        let is_read = |name: &str| fact.columns.iter().any(|column| are_alike(&column.name, name));
-        for (column, name) in
-            file.header().enumerate().filter(|(_, it)| !is_read(it) && !is_saved(it) && !is_a_remark(it))
-        {
-            let (qualifier, is_a_label) = (Qualifier::named(name), is_a_label(name, program));
+        let read = Vec::from_iter(fact.columns.iter().filter_map(|column| file.column(&column.name)));
+        let is_a_second = |name: &str| fact.columns.iter().any(|column| are_alike(&column.name, name));
+        let is_unknown = |name: &str| is_a_second(name) || !is_saved(name) && !is_a_remark(name);
+        for (column, name) in file.header().enumerate().filter(|(at, it)| !read.contains(at) && is_unknown(it)) {
+            let (qualifier, is_a_label) = (Qualifier::named(name), is_a_label(name, program) && !is_a_second(name));
             let is_understood = |cell: &str| cell.is_empty() || qualifier.map_or(is_a_label, |it| it.understands(cell));
             if let Some(row) = (0..file.row_count()).find(|&row| !is_understood(file.cell(row, column).trim())) {
                 let title = format!("the column `{name}` is not read, and may change what this row means");
