@@ -351,9 +351,12 @@ impl Subject<'_> {
             }
             (other, _) => (explained.unwrap_or_else(untraced), other),
         };
-        let disagreement =
-            disagreement.map(|it| format!("on these readings the reference run gives `{}`", command_text(&it)));
-        Account { readings, missing, disagreement, ..self.account(report, reason) }
+        let account = self.account(report, reason);
+        // A gateway that holds a command back may obey the fail-safe in its place.
+        let disagreement = disagreement
+            .filter(|_| account.held_back.is_none())
+            .map(|it| format!("on these readings the reference run gives `{}`", command_text(&it)));
+        Account { readings, missing, disagreement, ..account }
     }
 }
 
