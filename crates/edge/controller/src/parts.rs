@@ -292,6 +292,17 @@ impl Parts {
         }
     }
 
+    /// The gateway's readings do not count, but it must not be taken for dead.
+    pub fn hear_of_a_dropped_note(&mut self, gateway: Sender, channel: Channel, now: Instant) {
+        if let Some((key, Port::Below(place))) = self.find(channel, true)
+            && let Some(Slot { running: Some(running), .. }) = self.slots.get_mut(&key)
+            && running.place_of(gateway.id) == Some(place)
+        {
+            running.hear_sign_of_life(place, gateway, now);
+            self.stirred.push(key);
+        }
+    }
+
     /// Gives a note to the part that it is for.
     ///
     /// With no memory to spare nothing is heard, so the parts fall idle and free what they hold.

@@ -68,7 +68,7 @@ impl Host {
     }
 
     /// This gateway has sent something, but no frame of this plan.
-    pub(super) fn hear_sign_of_life(&mut self, place: usize, gateway: Sender, now: Instant) {
+    pub fn hear_sign_of_life(&mut self, place: usize, gateway: Sender, now: Instant) {
         if now - gateway.sent < SLOWEST_NOTE {
             let is_done_without = self.table.is_done_without(place, self.lease(), now);
             self.change_life(place, now, |life| life.note_sign(is_done_without, now));
