@@ -11,7 +11,7 @@ use poletop_language::{Kind, Number, ProgramName, Take};
 use poletop_plan::Revision;
 use poletop_plan::permit::VERSIONS_IN_A_PERMIT;
 use poletop_protocol::TracedClaim;
-use poletop_record::{Record, Source, Time, Write};
+use poletop_record::{Obedience, Record, Source, Time, Write};
 
 use crate::claims::{Claims, Event, Step, merged_from};
 use crate::history::History;
@@ -29,8 +29,9 @@ pub fn check(record: &Record, claims: &Claims, overrides: &Overrides) -> Tallies
     for history in History::all(record) {
         let events = claims.0.get(&(history.output.into(), history.device.into())).map_or(&[][..], Vec::as_slice);
         let (bounds, (starts, writer, last, take, granted)) = (overrides.of(&history), Default::default());
+        let obedience = &record.plant.obedience;
         let mut judge =
-            Judge { history, events, bounds, merged_from, starts, writer, last, take, granted, tallies: &mut tallies };
+            Judge { history, events, bounds, obedience, merged_from, starts, writer, last, take, granted, tallies: &mut tallies };
         let times = events.iter().map(|event| event.at).merge(history.writes.iter().map(|write| write.at));
         let mut events = events.iter().peekable();
         for at in times.dedup() {
@@ -102,6 +103,7 @@ struct Judge<'a, 't> {
     history: History<'a>,
     events: &'t [Event],
     bounds: Bounds<'t, 'a>,
+    obedience: &'a Obedience,
     merged_from: Option<Revision>,
     starts: BTreeMap<usize, BTreeMap<ProgramName, Standing>>,
     /// The start that last made a numbered claim.
@@ -265,7 +267,11 @@ impl Judge<'_, '_> {
         let Some(Held { write: last, first, .. }) = self.last else { return };
         let follows_it = self.history.until(write.at).iter().rev().nth(1) == Some(&last);
         let is_the_same = (last.value, last.source, first.reverts_to) == (write.value, write.source, merge.reverts_to);
-        let is_needless = follows_it && last.source != Source::Lapse && is_the_same && first.is_exact && merge.is_exact;
+        // Only a new start cannot know what is in force.
+        let resumes = last.version / VERSIONS_IN_A_PERMIT < write.version / VERSIONS_IN_A_PERMIT
+            && self.obedience.only_resumed(self.history.output, self.history.device, write.version);
+        let is_exact = first.is_exact && merge.is_exact;
+        let is_needless = follows_it && last.source != Source::Lapse && is_the_same && is_exact && !resumes;
         let again = || format!("was set to {} again while version {} held it", last.value, last.version);
         self.tallies.duplicate.case(&self.history, write.at, is_needless.then(again));
     }
