@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use poletop_language::{Number, Program, ProgramName, Role, program_name};
 use poletop_plan::Revision;
+use poletop_plan::permit::VERSIONS_IN_A_PERMIT;
 use poletop_protocol::{Trace, TracedClaim};
 use poletop_record::{Record, Saved, Source, Time, Write};
 use poletop_scenario::ProgramText;
@@ -95,9 +96,9 @@ impl Claims {
                 let versions = BTreeSet::from_iter(writes.iter().filter(was_made_by_it).map(|write| write.version));
                 let ends_one = |write: &Write| write.source == Source::Lapse && versions.contains(&write.version);
                 let mut own = writes.iter().filter(|write| was_made_by_it(write) || ends_one(write)).peekable();
-                for event in events.filter(|event| event.program == *name) {
+                for event in events {
                     std::iter::from_fn(|| own.next_if(|write| write.at <= event.at)).for_each(|&it| log.add_own(it));
-                    log.add(event);
+                    if event.program == *name { log.add(event) } else { log.add_anothers(event) }
                 }
                 own.for_each(|&write| log.add_own(write));
                 log.end_lease_if(|held| held.expires < record.run.end, Time::NEVER);
@@ -161,6 +162,18 @@ impl Log {
         }
         self.claimed = Some((start, failsafe));
         self.end_lease_if(|_| source == Source::Lapse, at);
+    }
+
+    /// A start's claims end once a later start makes one, even for another program.
+    fn add_anothers(&mut self, event: &Event) {
+        if let Step::Claims(claim) = event.step
+            && self.claimed.is_some_and(|(start, _)| start != event.start)
+        {
+            self.end_lease_if(
+                |held| held.version / VERSIONS_IN_A_PERMIT < claim.version / VERSIONS_IN_A_PERMIT,
+                event.at,
+            );
+        }
     }
 
     /// At this time, or else when it expired.

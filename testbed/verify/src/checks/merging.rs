@@ -30,8 +30,19 @@ pub fn check(record: &Record, claims: &Claims, overrides: &Overrides) -> Tallies
         let events = claims.0.get(&(history.output.into(), history.device.into())).map_or(&[][..], Vec::as_slice);
         let (bounds, (starts, writer, last, take, granted)) = (overrides.of(&history), Default::default());
         let obedience = &record.plant.obedience;
-        let mut judge =
-            Judge { history, events, bounds, obedience, merged_from, starts, writer, last, take, granted, tallies: &mut tallies };
+        let mut judge = Judge {
+            history,
+            events,
+            bounds,
+            obedience,
+            merged_from,
+            starts,
+            writer,
+            last,
+            take,
+            granted,
+            tallies: &mut tallies,
+        };
         let times = events.iter().map(|event| event.at).merge(history.writes.iter().map(|write| write.at));
         let mut events = events.iter().peekable();
         for at in times.dedup() {
