@@ -190,6 +190,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Breaking the fixes of W1 to W25](breaking-the-fixes.md) | A record |
 | [Breaking the third design as it was built](breaking-the-third-design.md) | A record |
 | [Breaking several programs, and declared time](breaking-teams-and-time.md) | A record |
+| [Breaking the fault rules](breaking-the-fault-rules.md) | A record |
 
 ## Changes to tests, and who checked them
 
