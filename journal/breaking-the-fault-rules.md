@@ -32,16 +32,16 @@ The builds were 69794891 and one from half an hour before it. Grids had 4 to 7 c
 
 ## What was found
 
-`testbed/checks/bugs/stories.txt` says which of these are still open.
+The late stop is still open, and the others have fixes.
 
-| what happened | its story |
+| what happened | story |
 | --- | --- |
 | A deaf gateway's voltage held its feeder's cut. Seven seconds after a schedule was saved for any inverter of its site, the hosts did without all its readings, and the others rose from 2 to 10 kW and stayed there. | `a_schedule_drops_a_deaf_gateways_readings_and_lifts_a_cut` |
 | A dead sensor raised an inverter from its bus's latch of 1 kW to its fail-safe of 5, because the two rules met in a view. `check` had no warning. | `dead_sensor_lifts_a_latch_behind_a_merging_view` |
 | With an empty disk and no leader, a gateway wrote 5 kW over a latch of 1, and took the row from its hosts 50 ms later. | `an_empty_disk_with_no_leader_lifts_a_latch_for_a_moment` |
 | After an outage of 8 to 25 s that covered the keepalives, a stop took 10 to 14 s on good links. With no NAT it took 0.08 s. | `a_stop_waits_for_a_keepalive_after_an_outage_behind_a_nat` |
 | `why` said "WRONG … Please report this" of a fail-safe that a deaf gateway had rightly caused. | `why_calls_a_held_back_setpoint_wrong` |
-| Rows were saved beside `Unit Name` = MW and `denoted_in` = W, and a `put` took both `kw` and `KW`. | `a_label_hides_a_column_that_changes_a_row` |
+| Rows were saved beside `Unit Name` = MW and `denoted_in` = W, and a `put` took both `kw` and `KW`. | None: see [ignored columns](ignored-columns.md) |
 
 The storms found none of these. Each came from one fault and one change, with a value that would visibly loosen.
 
