@@ -229,7 +229,8 @@ impl Table {
             }
             let may_wait = !new.heard.is_from_same_start(held) && !self.route.is_behind(place);
             if may_wait && !self.route.admits(place, &new.heard.proof(), new.heard.frame.oldest) {
-                row.unproved.put_off(new, held, rhythm);
+                let favour = new.favour;
+                row.unproved.put_off(new, favour, held, rhythm);
                 self.unproved.set(place, row.unproved.due());
                 return false;
             }

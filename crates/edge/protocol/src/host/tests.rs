@@ -130,6 +130,27 @@ fn a_direct_frame_goes_to_every_twin_and_a_mirrored_one_to_none() {
 }
 
 #[test]
+fn a_twin_that_has_only_followed_a_host_has_passed_it_unless_a_mirror_was_lost() {
+    for is_lost in [false, true] {
+        let (mut first, mut twin) = (Rig::new(), Rig::new());
+        twin.hear_from(TWINS[0], 1, 4).unwrap();
+        for place in [1, 0] {
+            first.hear(place, 5);
+            first.host.proof(first.out.now);
+            first.wait(TICK * 2);
+            let mirrors = std::mem::take(&mut first.out.mirrors).into_iter().filter(|(to, _)| *to == TWINS[0]);
+            twin.out.now = first.out.now;
+            for (_, mirror) in mirrors.filter(|_| !(is_lost && place == 1)) {
+                assert!(mirror.mark.as_ref().is_some_and(|mark| !mark.is_listed()));
+                twin.host.hear_mirror(twin.sender(TWINS[0]), mirror, twin.out.now).unwrap();
+            }
+        }
+        let last = first.host.proof(first.out.now).at;
+        assert_eq!(twin.host.proof(twin.out.now).passed.contains(&last), !is_lost);
+    }
+}
+
+#[test]
 fn a_mirrored_frame_yields_to_a_direct_one_whatever_its_id() {
     let mut rig = Rig::new();
     rig.hear_from(TWINS[0], 0, u64::MAX).unwrap();

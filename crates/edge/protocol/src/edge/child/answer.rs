@@ -70,7 +70,7 @@ impl Child {
             .as_ref()
             .filter(|held| !was_unproved && !answer.is_from_same_start(held) && !answer.follows(held))
         {
-            Some(held) => unproved.put_off(answer, held, &rhythm),
+            Some(held) => unproved.put_off(answer, Favour::None, held, &rhythm),
             None => {
                 self.take(answer.clone());
                 unproved.weigh_against(&answer, &rhythm, |it| self.prefers(it, post));
