@@ -129,13 +129,12 @@ These came with the cures of the last wrong values.
 | `a_question_about_one_feeder_runs_the_reference_on_that_feeder_alone` asserts that the whole grid was not prepared. A second reader has read this. | It used to rely on that failing for want of a snapshot, which is no longer consulted. A question with no key must still prepare it. |
 | Three tests of periods from other builds expect one more byte at the end. | A period has its causes. |
 
-## With [programs apart](programs-apart.md), and a pole's absence
+## With [programs apart](programs-apart.md)
 
 Their author wrote these rows.
 
 | change | why |
 | --- | --- |
-| `longest_away` ends a run of standbys' setpoints when the pole's own answer renews one. The bound of 2 s is the same. | **It allows runs that it did not.** It saw only who was first with each value. So it called `p6` away for 2.04 s while its gateway had chosen it and was taking its answers. A new test shows that it still sees a dead pole. |
 | The check of merged writes skips a start's first wait, and lets a new start resume a long lease. | The check of one program allows both. A resumption need no longer be under the same revision, which only the merged check asks about. |
 | A start's claims end in the judges when a later start makes one for another program. | A dead gateway's last claim was taken to stand for its whole lease. |
 | The search excuses the refusal of a fact, or of a removal, whose program is absent. | Only in the seeds with several programs, which draw requests without knowing what will be in force. |

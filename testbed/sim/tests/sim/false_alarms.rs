@@ -18,12 +18,6 @@ fn assert_at_home(outcome: &Outcome, poles: &[&str], from: f64) {
 }
 
 #[test]
-fn a_pole_that_is_dead_for_a_while_is_seen_to_be_away() {
-    let outcome = Stage::village("probe", 6.0).fault(1.0, KILL, named(&["p6"]), 2.5).play();
-    assert!(outcome.longest_away("p6", 0.0) >= 2.0);
-}
-
-#[test]
 fn packets_that_are_lost_disturb_nothing() {
     for links in [Conditions::STANDARD, UNRELIABLE] {
         let mut stage = Stage::village("probe", 120.0);

@@ -4,8 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::RangeBounds;
 
 use poletop_language::{Attachment, Grid};
-use poletop_plan::NodeId;
-use poletop_protocol::Trace;
 use poletop_record::{Answer, Record, Source, Time, Write};
 use poletop_scenario::{Happening, Request, Scenario, cells};
 use poletop_sim::Options;
@@ -171,42 +169,18 @@ impl Outcome {
         waits.fold(0.0, f64::max)
     }
 
-    /// Under `probe.rules`: the longest run of setpoints that others computed for a pole and that it did not renew, from this time on.
-    /// A renewal has no time in the record, so it counts as of the next write.
+    /// Under `probe.rules`: the longest run of setpoints that others computed for a pole, from this time on.
     pub fn longest_away(&self, pole: &str, from: f64) -> f64 {
-        let (device, pole) = (self.inverters("controller", pole)[0], NodeId::of(pole));
-        let renewed = self.versions_served_by(pole, "oldest", device);
         let (mut left, mut longest) = (None, 0.0);
-        for write in self.writes("oldest", device) {
-            let at = self.seconds(write.at);
-            longest = left.map_or(longest, |left| f64::max(longest, at - left));
-            if write.source == Source::Rule {
-                let is_back = write.controller == pole || renewed.contains(&write.version);
-                left = (!is_back).then(|| left.unwrap_or(at.max(from)));
+        for (writer, at) in self.spells(self.inverters("controller", pole)[0]) {
+            if writer != pole {
+                left.get_or_insert(at.max(from));
+            } else if let Some(left) = left.take() {
+                longest = f64::max(longest, at - left);
             }
         }
-        longest
-    }
-
-    /// Those that the device's gateway wrote or renewed on this host's answer.
-    fn versions_served_by(&self, server: NodeId, output: &str, device: &str) -> BTreeSet<u64> {
-        let mut versions = BTreeSet::new();
-        for start in &self.record.plant.traces {
-            let mut places = BTreeSet::new();
-            for trace in start.iter() {
-                match trace {
-                    Trace::Started { part, outputs, .. } => {
-                        let place = outputs.iter().position(|it| (&*it.name, &*it.device.id) == (output, device));
-                        places.extend(place.map(|place| (part, place as u32)));
-                    }
-                    Trace::Served { part, host, outputs, .. } if host == server => {
-                        versions.extend(outputs.iter().filter(|it| places.contains(&(part, it.0))).map(|it| it.1));
-                    }
-                    _ => {}
-                }
-            }
-        }
-        versions
+        let last = self.writes("oldest", self.inverters("controller", pole)[0]).last().unwrap();
+        left.map_or(longest, |left| longest.max(self.seconds(last.at) - left))
     }
 
     /// The devices that have been in fail-safe since second 0, each with when that began, in milliseconds.
