@@ -32,7 +32,7 @@ The builds were 69794891 and one from half an hour before it. Grids had 4 to 7 c
 
 ## What was found
 
-The late stop is still open, and the others have fixes.
+The late stop is still open. The others have fixes by their authors, which the tester has not run.
 
 | what happened | story |
 | --- | --- |
