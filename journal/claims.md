@@ -27,7 +27,7 @@ Such an answer may now tighten a leased output that has a `take`. It is compared
 | option | why not |
 | --- | --- |
 | Let it loosen as far as the last whole value. | A cut that it has just made would lift for want of a reading. |
-| Let a new plan that has never heard the gateway carry on the old plan's value. | The new plan's rules may make more of that reading. Such a plan gives nothing looser than its fail-safe, so a deploy while a gateway is half heard still fails its neighbours safe. |
+| Let a new plan that has never heard the gateway carry on the old plan's value. | The new plan's rules may make more of that reading. Such a plan gives nothing looser than its fail-safe, so a deploy while a gateway is half heard still fails its neighbours safe. This was [later allowed](one-edge-for-all-plans.md), for a value that the new plan gives too or tightens. |
 
 An answer that cannot prove its order already renewed an equal value. That now has a test, in `tests/rules/tightening.rs` with the rest.
 

@@ -113,7 +113,7 @@ These came with the cures of the last wrong values.
 | `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears` and `sites_that_no_keeper_can_reach…` now deploy programs that change every share. | Their old deploys leave the shares alone, so the sites that lack them now count, and nothing would be missing. Each asserts what it did. A new test plays the old deploys, and requires the full count with no fail-safe. |
 | `a_new_plan_that_has_never_heard_a_living_gateway_gives_nothing_looser_than_the_failsafe` now ends in `…_than_the_old_ones_value`. | **The meaning has changed:** such a plan may renew or tighten. It keeps its three values and gains two, on either side of the old plan's. A new test forbids keeping a value that was computed without the gateway. |
 | `mixed_revision` accepts a frame of another plan if the plan above lists its name. | That is the new rule. Every answer on the chain must still be of the write's plan, and `phantom` still compares each value with the reference under that revision. |
-| Three known issues are plain tests. The four seeds beside a deaf gateway are no longer excused in `the_first_seeds_with_rare_faults_pass`. | Each now allows no fail-safe. |
+| Four known issues are plain tests: a deaf gateway, a stream of facts, a deploy's packets and a timer at a deploy. The four seeds beside a deaf gateway are no longer excused in `the_first_seeds_with_rare_faults_pass`. | Each now allows no fail-safe. |
 | The frames of the controller's and the gateway's stubs name their plan. | Every frame does. |
 
 ## With [narrow paths](narrow-paths.md) and [a bare majority](a-bare-majority.md)
