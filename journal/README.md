@@ -271,7 +271,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 - [The areas begin a change in turn](areas-begin-in-turn.md)
 - [Choosing between two logs that have diverged](diverged-logs.md)
 - [How a gateway knows that a cut has no older reading](no-older-cut.md)
-- [A proof of order that cannot overflow](a-proof-of-order.md): a design and its model, not built
+- [A proof of order that cannot overflow](a-proof-of-order.md): the design and its model
+- [Floors and marks](floors-and-marks.md): that proof as it was built
 - [Nobody does without a reading that is known to be alive](known-to-be-alive.md), in part: see [claims](claims.md#an-answer-in-doubt-may-tighten)
 - [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
 - [A reserve in the lease](reserve-in-the-lease.md)

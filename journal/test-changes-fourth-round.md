@@ -138,3 +138,12 @@ Their author wrote these rows.
 | The check of merged writes skips a start's first wait, and lets a new start resume a long lease. | The check of one program allows both. A resumption need no longer be under the same revision, which only the merged check asks about. |
 | A start's claims end in the judges when a later start makes one for another program. | A dead gateway's last claim was taken to stand for its whole lease. |
 | The search excuses the refusal of a fact, or of a removal, whose program is absent. | Only in the seeds with several programs, which draw requests without knowing what will be in force. |
+
+## With [floors and marks](floors-and-marks.md)
+
+| change | why it asks as much |
+| --- | --- |
+| The two tests of `part/src/routes.rs` went with that file. | `order/model.rs` has the same random tree of two levels, with restarts, and an exhaustive check with four planted flaws. |
+| The frames of the model of the choice of frame have proofs. Its flaw "any other host wins a tie" compares frames but for those. | Its properties and bounds are the same, and it now covers the rule by which a node keeps to a host. |
+| The gateway's stub hosts make a proof of each answer's route, what it has passed and its stamps. | No assertion has changed. |
+| Two planted bugs are written for the new code. | They plant the same two faults. They apply, but have not been played since. |
