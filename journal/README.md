@@ -52,6 +52,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Who is told news, and what twins cost](news-and-bytes.md) | Yes |
 | [Silence, derived from the rules](bands.md) | In part: see [news-and-bytes](news-and-bytes.md) |
 | [Keepalives in place of check-ins](keepalives.md) | Yes |
+| [A declared lease and pace, at the edge](declared-leases.md) | Yes |
 | [Paths that carry only 576 bytes](narrow-paths.md) | Yes |
 | [Short headers](short-headers.md) | Yes |
 | [What a packet costs a controller](cost-of-a-packet.md) | Yes |

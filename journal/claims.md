@@ -36,11 +36,7 @@ An answer that cannot prove its order already renewed an equal value. That now h
 `LEASE` meant two things: a setpoint's life, and how long to wait for anything. The first is now `plan::Timing`, in each part and duty, and the second is `PATIENCE`. Both are 1,995 ms as before.
 `Timing` stores only what a lease has beyond 2 s, so no plan can have less.
 
-The compiler emits only the default. One test gives a gateway a lease of 10 s, and nothing else has run with another. Before a program can declare one:
-
-- `Timing::LONGEST` must rise. Links, the silence after a start, the booklet and catching up go by it, for all plans at once.
-- The wire's `Span` ends at 2.55 s.
-- The limits of a rollout are constants, and the drivers, the cost model and the judges each have their own 2 s.
+[Declared leases](declared-leases.md) has what followed.
 
 A near miss: the overrides had a `PATIENCE` of their own, of 3 s, which the mechanical edit all but replaced. It is now `LONGEST_DELIVERY`.
 

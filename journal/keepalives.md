@@ -48,8 +48,7 @@ A keepalive has a short header though its receiver has long been unheard, since 
 ## What is left
 
 - `gateway/src/hosts.rs` has grown by about 30 lines, and not shrunk. Its retries are still those of a start.
-- **If all the hosts of a site restart at once, none can fetch its gateways.** Under a long lease a deploy, a stop or news then waits for a gateway's next keepalive, up to 26 s. Seed 200000140 shows 13.7 s.
-  The cure is for a host to keep each gateway's last address on disk, and send a `RESET` there as it starts. Spreading a gateway's four keepalives evenly would only shorten the wait to about 7 s. Neither is built.
+- If all the hosts of a site restart at once with empty disks, a deploy, a stop or news waits for a gateway's next keepalive, up to 26 s. With their disks they [ring each gateway](declared-leases.md#restarts).
 - A gateway that is idle, or is cut off from its hosts, still pays for routine check-ins.
 - The simulated NAT forgets, but gives no new port afterwards.
 - A contact that is no host gets no keepalive, so a summons from such a depot does not pass a NAT. The gateway then learns of a move from its hosts, or once it is no longer served.

@@ -147,3 +147,11 @@ Their author wrote these rows.
 | The frames of the model of the choice of frame have proofs. Its flaw "any other host wins a tie" compares frames but for those. | Its properties and bounds are the same, and it now covers the rule by which a node keeps to a host. |
 | The gateway's stub hosts make a proof of each answer's route, what it has passed and its stamps. | No assertion has changed. |
 | Two planted bugs are written for the new code. | They plant the same two faults. They apply, but have not been played since. |
+
+## With [declared leases](declared-leases.md)
+
+| change | why it asks as much |
+| --- | --- |
+| The judge of duplicates, and the outside check's, accept a write of the same value from a later start of its gateway, if it is marked as perhaps in force. A second reader has read this. | It is accepted only under a lease of over 2 s. Such a write renews a lease that outlasted the restart. |
+| The outside check takes `--lease`. Its lulls and pauses grow with that, and it has a new check, `upgraded`, with a forgery. | At the default they are as they were. |
+| Unit tests follow the new names and types of `Span`, `Lease` and the longest lease. | They assert the same. |
