@@ -156,6 +156,10 @@ impl Child {
             // This is not yet the frame that was promised.
             self.due = self.due.min(promised);
         }
+        // A twin that was idle since its last answer has not been asking in vain.
+        let was_idle = self.role == Role::Aggregator
+            && now - self.sent_at() >= PATIENCE
+            && now - self.answers_oldest() >= self.timing.lease();
         self.notes.retain(|note| now - note.at < PATIENCE);
         self.notes.push_front(Sent {
             at: now,
@@ -164,7 +168,7 @@ impl Child {
         });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
         (self.change, self.owed, self.stirred) = (Change::None, Instant::NEVER, Instant::NEVER);
-        self.answered = if self.is_retiring { now } else { self.answered.min(now) };
+        self.answered = if self.is_retiring || was_idle { now } else { self.answered.min(now) };
     }
 
     fn write(&mut self, rank: usize, frame: &Arc<Frame>, kind: Kind, post: &mut impl Post) {
