@@ -83,3 +83,5 @@ So the reserve on slow hops is as it was.
 - Where no child's rows have changed for 2 s, an upward frame need not wait either. With no keeping to a host for equal rows, that halved the old answers on links that hold packets back, in two draws.
 - `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` is still a known issue. One draw of 45 had such a fail-safe before the changes of the second table, and the 120 have not been played since.
 - A listed mark has about 7.5 bytes for each child. Routes seldom change, so about half could go.
+- `explain` does not count marks. With 12 bytes in each batch and 16 in each frame between sites, its busiest board rose by a tenth. One draw with `local` gateways still had 1.64 times that, so its known issue would have stayed.
+- Seed 1021026, a deep tree on links that hold packets back, had a brief fail-safe in about half of a dozen draws of several builds with marks, and in none of three before them. So waiting for proofs has probably made that worse.
