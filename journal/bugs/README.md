@@ -729,3 +729,4 @@ of those that are open. Where a first case is named as a script, it is the finde
 
 - [`explain` leaves out the proofs of order](explain-leaves-out-the-proofs-of-order.md)
 - [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
+- [A new leader proved twice that it led](a-new-leader-proved-itself-twice.md)
