@@ -13,3 +13,12 @@ Three still failed when they were looked into, and the others had been redrawn.
 | 305962005, 305952005, 305952006, 302952000, 302952002 | `phantom`, `duplicate` and `overrides`, with several programs. | The judges'. They did not know that a stop can hold a device whose gateway has yet to hear that it has left, that a later start can end a write from before claims were merged, that an earlier start's write keeps no output in service, or that a device with no claim left is still overridden. | Each now does. |
 | 79900010, 79900046 | A stop at an output other than `limit`. | They pass, and [the judge has since learned](../dropped-in-the-plan.md#tests-that-changed) that a stop holds such outputs. Nothing shows that this was their cause. | The search's stops now hold all random outputs, so this kind is tried far more. |
 | 90000296 | `stale`: a lapse went to the declared fail-safe, within a millisecond of a timer's end and of the plan that dropped the output. | It passes. A dropped output's fail-safe is the declared one, so the device had the value that was due a millisecond later. | None. |
+
+Three seeds of the later search show a needless fail-safe at a device that had just been added, and are not traced: 200950006,
+201962002 and 300952004.
+
+## A reserve that waited half a second
+
+`a_reserve_serves_a_site_alone_with_no_failsafe` failed at draw 8. The reserve still held an answer from before it went idle, and
+counted the time since as time in which it had asked in vain. So after its first frame it waited for a whole `RETRY`, and its
+gateways' leases ran out. A part that has sent nothing for that long, and has no live answer, now counts from its first frame.

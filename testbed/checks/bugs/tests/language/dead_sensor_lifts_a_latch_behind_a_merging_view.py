@@ -32,7 +32,7 @@ def story(poletop):
     since = now()
     cluster.pu[0] = 0
     sleep(5)
-    if (held := cluster.record.held(DEVICE) or 0) > 1:
+    if (cluster.record.held(DEVICE) or 0) > 1:
         yield f"the latch is tripped, and it was written {cluster.writes(DEVICE, since)}"
 
 

@@ -362,6 +362,20 @@ fn a_retiring_child_sends_only_while_it_is_called() {
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
 }
 
+#[test]
+fn a_twin_that_was_idle_since_its_last_answer_tries_again_at_once() {
+    let mut rig = Rig::new();
+    rig.child = Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Aggregator, Timing::USUAL);
+    rig.run(SECOND * 5);
+    rig.child.set_retiring(true);
+    rig.run(SECOND * 5);
+    rig.hosts = [Host::Dead; 4];
+    rig.child.set_retiring(false);
+    rig.run(RETRY - STEP);
+    let tries = BTreeSet::from_iter(rig.wire.sent.iter().map(|(at, ..)| *at));
+    assert!(tries.len() > 1, "it waited as if it had long been asking in vain");
+}
+
 /// Has the first host say this, as if sent a second ago. Gives the oldest reading of the answer, if it would be held.
 fn hear_from_the_first(rig: &mut Rig, boot: u64, id: u64, age_ms: u32) -> Option<Instant> {
     let sender = Sender { id: NodeId(0), is_gateway: false, boot, sent: rig.wire.now - SECOND };
