@@ -728,6 +728,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 ## Of `1dd232bf`, and found while those were being fixed
 
 - [`explain` leaves out the proofs of order](explain-leaves-out-the-proofs-of-order.md)
+- [A pole that was cut off kept its gateways from the true root's answers](a-cut-off-root-twin-kept-its-gateways.md)
 - [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
 - [A new leader proved twice that it led](a-new-leader-proved-itself-twice.md)
 - [Waiting for proofs aged the leases of a still scope on harsh links](waiting-for-proofs-aged-a-still-scope.md)

@@ -260,7 +260,10 @@ impl Leaf {
         }
     }
 
-    fn note_refusal(&mut self, Heard { frame, came, .. }: &Heard, post: &impl Post) {
+    fn note_refusal(&mut self, refused @ Heard { frame, came, .. }: &Heard, post: &impl Post) {
+        if let Some(after) = self.awaits().filter(|_| self.newest().charge.duty.depth > 1) {
+            self.edge.ask_all_if_outrun(refused, after, post);
+        }
         let patience = match self.edge.answer().map(|held| &held.frame).filter(|held| held.news == frame.news) {
             None => TICK / 2,
             Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,

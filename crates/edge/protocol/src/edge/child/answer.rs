@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{Child, Unechoed};
 use crate::edge::{Favour, Heard, Post, Schedule, Unproved};
-use crate::timing::{PATIENCE, RETRY, TICK};
+use crate::timing::{PATIENCE, RETRY, SECOND_OPINION, TICK};
 use crate::{Frame, Instant, Places};
 
 /// By this long after their links have come back, its siblings have each had two tries.
@@ -14,7 +14,7 @@ const REJOINING: Duration = RETRY.saturating_mul(2);
 impl Child {
     /// Whether this answer should replace the one that is held.
     pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
-        if self.lacks_those_rejoining(new) {
+        if self.lacks_those_rejoining(new) || self.would_keep_the_others_out(new) {
             return false;
         }
         // Leases still rest on the fuller answer, and one that is late can still renew them.
@@ -56,7 +56,7 @@ impl Child {
         let asked_until = |held: &Frame| (held.oldest + self.timing.lease()).min(answer.came + PATIENCE);
         let held = held.map(|held| (held.clone(), asked_until(&held)));
         self.fuller = held.or(self.fuller.take().filter(|(fuller, _)| fuller.missing < answer.frame.missing));
-        (self.answer, self.refusals) = (Some(answer), 0);
+        (self.answer, self.refusals, self.is_outrun) = (Some(answer), 0, false);
     }
 
     /// The same for a part, which passes its answer on. Another host's that may have an older reading is [put off](crate::edge::Unproved).
@@ -164,6 +164,32 @@ impl Child {
         }
         let after = if is_forgotten { now } else { after };
         self.awaiting.ask(after, self.answers_oldest(), self.way(post).0);
+    }
+
+    /// The same of every host, if its own gives only old answers and another's much younger one has had to be `refused`.
+    /// Its own may be cut off and still echo. The alarm would then leave no time to fetch those readings through the tree.
+    pub fn ask_all_if_outrun(&mut self, refused: &Heard, after: Instant, post: &impl Post) {
+        let is_outrun = |held: &Heard| {
+            (held.rank == self.chosen && refused.rank != self.chosen)
+                && held.came - held.frame.oldest >= self.timing.lease().saturating_sub(4 * TICK)
+                && refused.frame.oldest - held.frame.oldest >= 2 * TICK
+        };
+        if !self.answer.as_ref().is_some_and(is_outrun) {
+            return;
+        }
+        self.is_outrun = true;
+        if post.now() - self.tried >= SECOND_OPINION {
+            self.await_readings(after, post);
+            self.ask_all();
+        }
+    }
+
+    /// It would gain its leases nothing, and each value that it changed would call for still younger readings from the others.
+    fn would_keep_the_others_out(&self, new: &Heard) -> bool {
+        let adds_nothing = |held: &Heard| {
+            new.is_from_same_start(held) && new.frame.oldest < held.frame.oldest + TICK / 4 && !new.has_more_than(held)
+        };
+        self.is_outrun && self.answer.as_ref().is_some_and(adds_nothing)
     }
 
     /// Some host is waiting for readings from after this.

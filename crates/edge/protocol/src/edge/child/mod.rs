@@ -89,6 +89,8 @@ pub struct Child {
     in_order: Option<Heard>,
     /// How many that it could not use have come from its host since.
     refusals: u8,
+    /// See [`Child::ask_all_if_outrun`].
+    is_outrun: bool,
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until then.
     fuller: Option<(Arc<Frame>, Instant)>,
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
@@ -176,6 +178,7 @@ impl Child {
             unproved: Unproved::NONE,
             in_order: None,
             refusals: 0,
+            is_outrun: false,
             fuller: None,
             widest: None,
             narrowed: Instant::NEVER,

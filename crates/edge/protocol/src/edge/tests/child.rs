@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_plan::{NodeId, Timing, TreeName};
 use smallvec::smallvec;
 
-use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
+use crate::edge::{Channel, Child, Dated, Down, Header, Heard, Kind, Note, Post, Rhythm, Role};
 use crate::link::Sender;
 use crate::timing::{LATE, RETRY, TICK};
 use crate::{Frame, Instant, Stir};
@@ -234,6 +234,27 @@ fn fewest_hosts_tried(queue: Duration) -> usize {
         rig.run(left).iter().filter(|&&notes| notes > 0).count()
     });
     tried.min().unwrap()
+}
+
+#[test]
+fn it_asks_every_host_for_younger_readings_only_if_its_own_is_far_behind_one_that_it_refuses() {
+    let hosts_asked = |held_ticks: u32, refused_ticks: u32| {
+        let mut rig = Rig::new();
+        let came = rig.wire.now;
+        let heard = |rank: usize, ticks: u32| {
+            let frame = Arc::new(Frame::empty(1, came - TICK * ticks));
+            Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came }
+        };
+        rig.child.take(heard(0, held_ticks));
+        rig.child.ask_all_if_outrun(&heard(2, refused_ticks), came, &rig.wire);
+        let next = |ticks| Heard { frame: Arc::new(Frame::empty(2, came - TICK * ticks)), ..heard(0, ticks) };
+        assert!(rig.child.prefers(&next(held_ticks - 1), &rig.wire));
+        let takes_one_as_old = rig.child.prefers(&next(held_ticks), &rig.wire);
+        rig.run(TICK / 4);
+        let asked = BTreeSet::from_iter(rig.wire.sent.iter().filter(|it| it.2.awaits_ms.is_some()).map(|it| it.1));
+        (asked.len(), takes_one_as_old)
+    };
+    assert_eq!([hosts_asked(6, 3), hosts_asked(6, 5), hosts_asked(5, 1)], [(4, false), (0, true), (0, true)]);
 }
 
 #[test]
