@@ -7,7 +7,7 @@ use poletop_plan::{Lane, NodeId};
 use super::earliest::Earliest;
 use crate::edge::{Favour, Heard, Rhythm, Unproved};
 use crate::order::{Proof, Route};
-use crate::timing::{LEAST_LIMIT, REPEAT};
+use crate::timing::{LEAST_LIMIT, PATIENCE, REPEAT};
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -39,6 +39,8 @@ pub struct Table {
     pub route: Route,
     /// When each frame that has been put off is to be taken.
     unproved: Earliest,
+    /// When a frame last had other rows than the one before.
+    changed: Instant,
 }
 
 struct Row {
@@ -106,7 +108,8 @@ impl Table {
         let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
         let (above, here) = (Stir::default(), Stir::default());
         let [oldest, reviews, unproved] = [rows.len(); 3].map(Earliest::new);
-        let mut table = Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here, route, unproved };
+        let mut table =
+            Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here, route, unproved, changed: now };
         table.wait_if_empty(now);
         table
     }
@@ -227,7 +230,9 @@ impl Table {
             if !new.beats(held, row.carrier, now) {
                 return false;
             }
-            let may_wait = !new.heard.is_from_same_start(held) && !self.route.is_behind(place);
+            // Where no value has changed for so long, dates alone will prove the next change.
+            let is_still = now - self.changed >= PATIENCE && new.heard.frame.rows == held.frame.rows;
+            let may_wait = !new.heard.is_from_same_start(held) && !self.route.is_behind(place) && !is_still;
             if may_wait && !self.route.admits(place, &new.heard.proof(), new.heard.frame.oldest) {
                 let favour = new.favour;
                 row.unproved.put_off(new, favour, held, rhythm);
@@ -258,6 +263,7 @@ impl Table {
         self.unproved.set(place, row.unproved.due());
         if let Some(held) = &row.held {
             let (old, frame) = (&*held.frame, &*new.frame);
+            self.changed = if old.rows == frame.rows { self.changed } else { now };
             if !new.is_from_same_start(held) {
                 row.departed = Some((held.clone(), new.came));
             }
