@@ -129,8 +129,10 @@ impl Host {
         let hops = self.twins.iter().map(|&twin| post.hop(twin));
         let (nearest, farthest) = (hops.clone().min().unwrap_or_default(), hops.max().unwrap_or_default());
         let schedule = self.rhythm.of_child(self.rhythm.depth.clamp(nearest, farthest), Duration::ZERO);
+        // On a full link twins must still be kept in step. But one that is several ticks away gains little from a mirror in each.
+        let when_full = (schedule.hold_off() / 2).clamp(TICK, 2 * TICK);
         self.mirror_from =
-            post.now() + if post.is_full() { TICK } else { schedule.hold_off() * self.twins.len() as u32 };
+            post.now() + if post.is_full() { when_full } else { schedule.hold_off() * self.twins.len() as u32 };
         if post.is_narrow() {
             self.mirror_from = self.mirror_from.max(post.now() + TICK);
         }
