@@ -732,3 +732,4 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
 - [A new leader proved twice that it led](a-new-leader-proved-itself-twice.md)
 - [Waiting for proofs aged the leases of a still scope on harsh links](waiting-for-proofs-aged-a-still-scope.md)
+- [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)

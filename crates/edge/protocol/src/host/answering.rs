@@ -17,7 +17,8 @@ impl Host {
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
         let mut is_telling = false;
         let hosts = 1 + self.twins.len();
-        let is_best = now - self.better_twin_heard() > SOONEST;
+        let better_twin_heard = self.better_twin_heard();
+        let is_best = now - better_twin_heard > SOONEST;
         for (at, (place, answer)) in self.places.iter_mut().zip(answers).enumerate() {
             let held = self.table.held(at);
             place.answer = answer;
@@ -33,7 +34,9 @@ impl Host {
                     caller.node == self.me || rank % hosts == self.rank && !self.twins.contains(&caller.node);
                 let news = news.filter(|_| rank == 0 || is_at_work || is_paired);
                 let orphans = (is_an_orphan && is_at_work).then_some(wants);
-                if let Some(answer) = &place.answer {
+                if let Some(answer) = &place.answer
+                    && !caller.is_back_with_a_twin(better_twin_heard, &self.rhythm, now)
+                {
                     caller.offer(answer, news, orphans, &self.rhythm, now);
                 }
                 is_telling |= caller.told_news >= now;

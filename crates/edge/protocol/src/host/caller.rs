@@ -41,6 +41,8 @@ pub struct Caller {
     pub due: Instant,
     /// The number of its last note that asked for an echo, and when that came.
     asked: (u8, Instant),
+    /// Whether that note was an urgent one to a standby, and waited while this node was held up.
+    has_waited: bool,
     /// When it must be sent the answer, whatever that says.
     owed: Instant,
     /// Whether the answer has moved since it was last sent.
@@ -142,6 +144,7 @@ impl Caller {
             is_out_of_touch: false,
             due: Instant::LONG_AGO,
             asked: (0, Instant::LONG_AGO),
+            has_waited: false,
             owed: Instant::NEVER,
             has_moved: false,
             moved: Instant::LONG_AGO,
@@ -203,6 +206,7 @@ impl Caller {
                 self.repeats = REPEATS;
             }
         }
+        self.has_waited = up.kind == Kind::Urgent && !up.is_chosen && post.was_held_up_since(sender.sent);
         (self.owed, self.asked) = (self.owed.min(by), (up.number, now));
         self.chosen_until.max(now + rhythm.linger + TICK)
     }
@@ -240,6 +244,14 @@ impl Caller {
 
     pub fn takes_our_bands(&self, now: Instant) -> bool {
         self.is_first && self.has_chosen_us(now)
+    }
+
+    /// Whether it asked this standby only in a pause, and a better twin has been heard since. It is then owed just its echo.
+    pub fn is_back_with_a_twin(&self, better_twin_heard: Instant, rhythm: &Rhythm, now: Instant) -> bool {
+        self.has_waited
+            && better_twin_heard >= self.asked.1
+            && !self.has_chosen_us(now)
+            && now < self.listens_until(rhythm)
     }
 
     /// Until when it is listening for this host's answers.
@@ -354,6 +366,7 @@ impl Caller {
         let affordable = self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
         let (from, until) = match timer {
             Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
+            Timer::Renewal if self.is_back_with_a_twin(service.better_twin_heard, service.rhythm, now) => return None,
             Timer::Renewal => {
                 let sent = self.sent.as_ref()?;
                 // An echo before the end of a wave would have only some of its moves, and another would have to follow.
