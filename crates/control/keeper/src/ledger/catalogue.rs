@@ -1,6 +1,6 @@
 //! The programs, by name. Each has its own texts and its own shadow, and those in force are linked for the compiler.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use poletop_language::{Diagnostics, Program, Programs};
@@ -154,18 +154,29 @@ impl Catalogue {
         }
     }
 
-    /// So that they can be rolled back to. Those in force stay so: `until` is the first of these programs' own deploys.
-    pub(super) fn add_earlier_editions_of(&mut self, other: &Catalogue, until: Revision) {
-        for (name, theirs) in &other.editions {
-            let editions = self.editions.entry(name.clone()).or_default();
-            let first = editions.first().map(|it| it.revision);
-            let mut earlier = Vec::from_iter(theirs.iter().filter(|it| it.revision < first.unwrap_or(until)).cloned());
-            if first.is_none_or(|first| first > until) && earlier.last().is_some_and(|it| it.text.is_some()) {
-                earlier.push(Edition { revision: until, text: None });
+    /// Interleaves the editions of two histories, each given with the revisions of its deploys. At each of those, every
+    /// program is what it was in that history, even if the other had changed it just before. These win a tie.
+    pub(super) fn add_earlier_editions_of(&mut self, other: &Catalogue, [own, theirs]: [Vec<Revision>; 2]) {
+        let join = |name: &ProgramName| {
+            let mut moments = BTreeMap::new();
+            for (catalogue, deploys) in [(other, &theirs), (&*self, &own)] {
+                let editions = catalogue.editions_of(name);
+                for revision in editions.iter().map(|it| it.revision).chain(deploys.iter().copied()) {
+                    moments.insert(revision, editions.iter().rfind(|it| it.revision <= revision));
+                }
             }
-            editions.splice(..0, earlier);
-        }
-        self.editions.retain(|_, editions| !editions.is_empty());
+            let mut joined = Vec::<Edition>::new();
+            for (revision, then) in moments {
+                let text = then.and_then(|it| it.text.as_ref());
+                let was_deployed = then.is_some_and(|it| it.revision == revision);
+                if was_deployed || text != joined.last().and_then(|it| it.text.as_ref()) {
+                    joined.push(Edition { revision, text: text.cloned() });
+                }
+            }
+            (name.clone(), joined)
+        };
+        let names = BTreeSet::from_iter(self.editions.keys().chain(other.editions.keys()));
+        self.editions = names.into_iter().map(join).filter(|(_, editions)| !editions.is_empty()).collect();
     }
 
     /// For a copy that has just been decoded.

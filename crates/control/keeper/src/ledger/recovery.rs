@@ -130,9 +130,8 @@ impl Content {
 
     /// With their patches, so that they can be rolled back to. The next deploy drops the oldest, if they are too many.
     pub fn add_earlier_deploys_of(&mut self, other: &Content) {
-        if let Some(first) = self.deploys.first() {
-            self.programs.add_earlier_editions_of(&other.programs, first.revision);
-        }
+        let revisions = [&*self, other].map(|it| it.deploys.iter().map(|deploy| deploy.revision).collect());
+        self.programs.add_earlier_editions_of(&other.programs, revisions);
         self.deploys.extend(other.deploys.iter().cloned());
         self.deploys.sort_by_key(|deploy| deploy.revision);
         self.deploys.dedup_by_key(|deploy| deploy.revision);

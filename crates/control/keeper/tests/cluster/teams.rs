@@ -5,6 +5,7 @@ use poletop_plan::{ProgramName, Revision};
 
 use crate::bench::{Cluster, seconds};
 use crate::operator::{CURTAIL, delete, deploy, grid_with, program, promote, put};
+use crate::restoring::restore;
 
 const SHARED: &str = "table bus(id; controller) at controller. table inverter(id; bus, rated_kw: number) at bus.
     output limit(inverter; kw: number) at inverter take min. failsafe limit(I, 2) if inverter(I, _, _).";
@@ -378,4 +379,29 @@ fn a_stop_holds_a_shared_output_at_the_tightest_of_its_failsafes() {
     cluster.save(storing("thermal", 3));
     cluster.assert_refuses(storing("market", 1), "would move it to 1");
     cluster.assert_refuses(Change::remove(name("market")), "would move it to 3");
+}
+
+#[test]
+fn after_two_restores_a_rollback_gives_the_program_of_the_revision_named() {
+    let mut cluster = Cluster::of_three_teams();
+    let monday = cluster.backup();
+    let wanted = cluster.save(edition("market", 6));
+    let removed = cluster.save(Change::remove(name("thermal")));
+    cluster.save(edition("market", 7));
+    cluster.save(edition("storm", 8));
+    let tuesday = cluster.backup();
+    cluster.lose_every_disk(seconds(1));
+    let first_restore = cluster.save(restore(&monday));
+    cluster.save(restore(&tuesday));
+    assert_eq!(cluster.files(), "curtail market-7 storm-8");
+    for (program, to, files) in [
+        ("market", wanted, "curtail market-6 storm-8"),
+        ("market", first_restore, "curtail market-4 storm-8"),
+        ("thermal", first_restore, "curtail market-4 storm-8 thermal-5"),
+        ("thermal", removed, "curtail market-4 storm-8"),
+        ("storm", first_restore, "curtail market-4"),
+    ] {
+        cluster.save(Change::rollback_of(Some(name(program)), false, Some(to)));
+        assert_eq!(cluster.files(), files, "{program} to {to}");
+    }
 }
