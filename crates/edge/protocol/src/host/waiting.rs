@@ -11,7 +11,7 @@ use super::{Gist, Host, Place, Post};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, TICK};
+use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, RESERVE, TICK};
 
 /// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
 pub(super) const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
@@ -134,7 +134,17 @@ impl Host {
         };
         let silent_from = self.silent_from(place).max(too_old);
         // It may have just started, or another of its hosts may be taking over. But it may never have a frame to give.
-        (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE)
+        let missing_from = (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE);
+        missing_from.min(self.too_far_from(place))
+    }
+
+    /// A gateway whose round trip is too long for any lease keeps one note in flight, so its next frame may be a whole lease off.
+    /// It is not waited for once the others have only their reserve left, unless the delay is a queue that they share.
+    fn too_far_from(&self, place: usize) -> Instant {
+        let Place { ref callers, is_gateway, .. } = self.places[place];
+        let is_too_far = |it: &Caller| it.hop >= 2 * SLOWEST_NOTE && it.delay_of_calls().is_zero();
+        let held = self.table.held(place).filter(|_| is_gateway && self.callers[callers.clone()].iter().any(is_too_far));
+        held.map_or(Instant::NEVER, |held| held.frame.oldest + self.lease() - RESERVE)
     }
 
     fn review(&mut self, place: usize, now: Instant) {
