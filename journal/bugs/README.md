@@ -730,6 +730,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`explain` leaves out the proofs of order](explain-leaves-out-the-proofs-of-order.md)
 - [A pole that was cut off kept its gateways from the true root's answers](a-cut-off-root-twin-kept-its-gateways.md)
 - [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
+- [Two faults of very slow links](two-faults-of-very-slow-links.md)
 - [A new leader proved twice that it led](a-new-leader-proved-itself-twice.md)
 - [Waiting for proofs aged the leases of a still scope on harsh links](waiting-for-proofs-aged-a-still-scope.md)
 - [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)

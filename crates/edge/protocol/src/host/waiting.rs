@@ -143,7 +143,8 @@ impl Host {
     fn too_far_from(&self, place: usize) -> Instant {
         let Place { ref callers, is_gateway, .. } = self.places[place];
         let is_too_far = |it: &Caller| it.hop >= 2 * SLOWEST_NOTE && it.delay_of_calls().is_zero();
-        let held = self.table.held(place).filter(|_| is_gateway && self.callers[callers.clone()].iter().any(is_too_far));
+        let held =
+            self.table.held(place).filter(|_| is_gateway && self.callers[callers.clone()].iter().any(is_too_far));
         held.map_or(Instant::NEVER, |held| held.frame.oldest + self.lease() - RESERVE)
     }
 
