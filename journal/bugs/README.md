@@ -735,3 +735,4 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Waiting for proofs aged the leases of a still scope on harsh links](waiting-for-proofs-aged-a-still-scope.md)
 - [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)
 - [After two restores, a rollback gave an older program than the one named](rollback-between-two-restores-gave-an-older-program.md)
+- [Moving a latched device back lifted the others' cut](moving-a-latched-device-back-lifted-the-others-cut.md)

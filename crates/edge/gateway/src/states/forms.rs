@@ -69,7 +69,7 @@ impl States {
         }
         let last = std::mem::replace(&mut self.assigned, revision);
         let drop = |state| Dropped {
-            state: State { unsaved: None, setting: Setting::None, ..state },
+            state: State { unsaved: None, setting: Setting::None, is_done_without: false, ..state },
             last,
             by: revision,
             at: out.now,

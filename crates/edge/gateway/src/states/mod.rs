@@ -155,6 +155,9 @@ impl States {
             let has_counted = !self.is_frozen && state.follow_spell(out);
             let is_left = state.tended.take_if(|&mut tended| out.has_come(tended)).is_some();
             self.edition += u64::from(state.follow_saving(&self.keeping, out) || has_counted || is_left);
+        }
+        // Only a gateway that is assigned a state may give it up. An old plan's frames count under any later plan that sends the same.
+        for state in self.states.iter_mut() {
             self.edition += u64::from(state.follow_absence(&self.keeping, out));
         }
         self.copy_leading_forms(out);
