@@ -57,8 +57,7 @@ export async function homes(answers) {
   } catch (error) {
     throw (await stop(), error);
   }
-  const write = (name, text) => writeFileSync(join(folder, name), text);
-  return { command, write, keepers, profile, stop };
+  return { command, keepers, profile, stop };
 }
 
 async function play(path, answers) {

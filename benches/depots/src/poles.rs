@@ -114,7 +114,6 @@ impl Poles {
             is_computing: label.hosts[0] == host,
             silent: Vec::new(),
             refused: Vec::new(),
-            behind: Vec::new(),
             is_well: is_summed_up && label.hosts[0] == host,
         });
         sites.collect()
@@ -182,7 +181,7 @@ impl Devices {
                     written,
                     obeyed,
                     held_back: None,
-                    claims: Vec::new(),
+                    claim: None,
                     failure: None,
                     overrides: Vec::new(),
                 },

@@ -1,50 +1,31 @@
 import { useEffect } from "preact/hooks";
-import type { Checked, Deploys, Diagnostic, Programs, ProgramText } from "../api/types";
+import type { Checked, Diagnostic, Programs, ProgramText } from "../api/types";
 import { type Answer, useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Tag, withCode } from "../parts/basics";
 import { ChangeButton } from "../parts/ChangeButton";
 import { count } from "../parts/format";
-import { may, ownedBy, useCluster } from "../shell/context";
+import { may, useCluster } from "../shell/context";
 import { DeploysPanel } from "./DeploysPanel";
 import type { Editor } from "./editor";
 import { PlanPanel } from "./PlanPanel";
-import { MAIN, namesOf, ProgramTabs } from "./ProgramTabs";
 import { ShadowPanel } from "./ShadowPanel";
 import { useCheck } from "./useCheck";
 import { useDraft } from "./useDraft";
 import { useEditor } from "./useEditor";
 
-/** `named` is the program that the address names. */
-export function ProgramView({ named }: { named?: string }) {
-  const { operator, status } = useCluster();
-  const programs = useAnswer<Programs>("/v1/programs", { since: status.revision });
-  const deploys = useAnswer<Deploys>("/v1/deploys", { since: status.program?.revision });
-  const names = namesOf(status, deploys.value?.editions ?? []);
-  const likely = [named ?? "", ...(ownedBy(operator, "program") ?? []), ...(status.programs?.[MAIN] ? [MAIN] : [])];
-  const name = likely.find((it) => names.includes(it)) ?? names[0] ?? MAIN;
-  const workbench = ({ programs, revision }: Programs) => {
-    const inForce = programs[name]?.in_force ?? { name: `${name}.rules`, text: `program ${name}.\n` };
-    const all = Object.values(programs).flatMap((it) => it.in_force ?? []);
-    return <Workbench key={name} {...{ name, inForce, all, revision, deploys }} />;
-  };
+export function ProgramView() {
+  const programs = useAnswer<Programs>("/v1/programs", { since: useCluster().status.revision });
   return (
-    <>
-      <ProgramTabs {...{ names, status }} chosen={name} />
-      <Answered answer={programs}>{workbench}</Answered>
-    </>
+    <Answered answer={programs}>
+      {({ in_force, revision }) => in_force && <Workbench inForce={in_force} revision={revision} />}
+    </Answered>
   );
 }
 
-/** `inForce` is the program called `name` as of that `revision`, or a beginning for one that is not among `all` those in force. */
-type Props = { name: string; inForce: ProgramText; all: ProgramText[]; revision: number; deploys: Answer<Deploys> };
-
-function Workbench({ name, inForce, all, revision, deploys }: Props) {
+/** `inForce` is the program as of that `revision`. */
+function Workbench({ inForce, revision }: { inForce: ProgramText; revision: number }) {
   const { operator, status } = useCluster();
-  const { in_force: own, shadow } = status.programs?.[name] ?? {};
-  // While there is only one program, that and the grid model go together.
-  const isAlone = Boolean(own) && all.length === 1;
-  const last = isAlone ? status.program : own;
-  const [draft, setDraft] = useDraft(name, all, last?.revision ?? 0);
+  const [draft, setDraft] = useDraft(inForce, status.program?.revision ?? 0);
   const present = { basedOn: revision, baseText: inForce.text };
   // A draft has no grid model, so it can undo no change that has left the program as it was, nor its own deploy.
   const base = draft && ![draft.baseText, draft.sentText].includes(inForce.text) ? draft : present;
@@ -52,14 +33,13 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
   const edit = (program: ProgramText) => setDraft({ ...draft, ...base, program });
   const mayDiscard = () => !draft || confirm(`Discard your draft of ${draft.program.name}?`);
   const begin = (program: ProgramText) => mayDiscard() && setDraft({ ...present, program });
-  const overtaker = base === draft && last && last.revision > basedOn ? last : undefined;
+  const overtaker = base === draft && status.program && status.program.revision > basedOn ? status.program : undefined;
   const mayEdit = may(operator, "operate");
   const onEdit = (text: string) => edit({ ...program, text });
   const { frame, editor } = useEditor("Program", program.text, mayEdit ? onEdit : undefined);
   const check = useCheck(mayEdit ? { program } : undefined);
   useEffect(() => editor?.mark(program.name, check.value?.diagnostics ?? []), [editor, check.value]);
 
-  const target = check.value?.program ?? name;
   const isReady = draft !== null && program.name.trim() !== "" && check.value?.accepted;
   const actions = (
     <span class="actions">
@@ -74,7 +54,6 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
       </button>
       <ChangeButton
         change={{ do: "shadow", program }}
-        of={target}
         what={`shadow ${program.name}`}
         disabled={!isReady || !!overtaker}
       >
@@ -82,7 +61,6 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
       </ChangeButton>
       <ChangeButton
         change={{ do: "deploy", program, based_on: basedOn }}
-        of={target}
         what={`deploy ${program.name}`}
         disabled={!isReady}
         onAsk={() => setDraft({ ...base, program, sentText: program.text })}
@@ -90,16 +68,11 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
       >
         Deploy
       </ChangeButton>
-      {own && !isAlone && (
-        <ChangeButton change={{ do: "remove", program: name, based_on: revision }} of={name} what={`remove ${name}`}>
-          Remove
-        </ChangeButton>
-      )}
     </span>
   );
   return (
     <div class="halves">
-      <Panel title={draft ? "Draft" : own ? "Program in force" : "Not in force"} aside={actions}>
+      <Panel title={draft ? "Draft" : "Program in force"} aside={actions}>
         {overtaker && (
           <Notice tone="warning">
             <b>{overtaker.name}</b> was deployed as revision {overtaker.revision}, after this draft was begun. Deploying
@@ -109,17 +82,12 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
             </button>
           </Notice>
         )}
-        {draft && target !== name && (
-          <Notice>
-            This text is the program <b>{target}</b>. Deploying it leaves <b>{name}</b> as it is.
-          </Notice>
-        )}
         <div class="editor" ref={frame} />
         {mayEdit && <Findings check={check} editor={editor} />}
       </Panel>
       <div class="stack">
-        {shadow && <ShadowPanel {...{ name, shadow }} />}
-        <DeploysPanel {...{ name, deploys }} withTheGrid={isAlone && !operator.remit} open={begin} />
+        {status.shadow && <ShadowPanel shadow={status.shadow} />}
+        <DeploysPanel open={begin} />
         {mayEdit && <PlanPanel program={program} />}
       </div>
     </div>

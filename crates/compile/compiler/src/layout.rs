@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{RelationId, RuleId, Timing};
+use poletop_language::{RelationId, RuleId};
 
 use crate::by_site::BySite;
 use crate::cost::constants::STATUS_BYTES;
@@ -29,7 +29,6 @@ pub struct ScopeLayout {
     /// One of its setpoints or view rows.
     pub name: String,
     pub tree: Tree,
-    pub timing: Timing,
     pub nodes: Vec<NodeLayout>,
 }
 
@@ -109,7 +108,7 @@ impl ScopeLayout {
         ground: &Ground,
         scope: &Scope,
         sizes: &Sizes,
-        (tree, timing): (Tree, Timing),
+        tree: Tree,
         nodes: &Nodes,
         locals: &[Local],
     ) -> ScopeLayout {
@@ -146,7 +145,7 @@ impl ScopeLayout {
         for ((gateway, name), &parent) in all.zip(&nodes.gateways).zip(&nodes.tree.parents[nodes.controllers..]) {
             layouts[parent].add_gateway(name.clone(), gateway);
         }
-        ScopeLayout { name, nodes: layouts, tree, timing }
+        ScopeLayout { name, nodes: layouts, tree }
     }
 }
 

@@ -21,7 +21,6 @@
 //!         Event::LateRenewal { device, output, .. } => println!("{device} {output} has lapsed"),
 //!         Event::Moved { device, output, value, .. } => println!("{device} {output} is now at {value}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
-//!         Event::OwnTimer(device, timer) => println!("{device} fails safe by itself: {timer:?}"),
 //!     }
 //! }
 //! # anyhow::Ok(())

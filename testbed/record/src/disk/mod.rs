@@ -40,8 +40,6 @@ struct RunFile {
 struct RevisionFiles {
     revision: Revision,
     program: String,
-    #[serde(default)]
-    beside: Vec<poletop_scenario::ProgramText>,
     sheets: BTreeMap<String, Revision>,
 }
 

@@ -36,7 +36,6 @@ pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
     pub shelf: Vec<Parcel>,
     pub directives: StoredDirectives,
-    pub doorbells: Vec<poletop_protocol::link::Doorbell>,
     pub evidence: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
@@ -164,7 +163,6 @@ impl Files {
 
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
         self.shelf.clear();
-        self.doorbells.clear();
         self.directives = StoredDirectives::default();
         for slice in self.slices.values_mut() {
             if random.bool() {

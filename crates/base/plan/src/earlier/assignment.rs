@@ -9,7 +9,7 @@ use poletop_earlier::assignment as old;
 use super::{all, device, node, number};
 use crate::{
     Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Repeats, Revision, RevokedDigest, Shape,
-    StateColumn, StateKind, StateSpec, TimedAtom, TreeName,
+    StateColumn, StateKind, StateSpec, TimedAtom,
 };
 
 pub fn read(bytes: &[u8]) -> Option<Assignment> {
@@ -21,7 +21,6 @@ pub fn read(bytes: &[u8]) -> Option<Assignment> {
         hosts: all(old.hosts, |(name, address)| Some(Contact { name: name.into(), address: address.into() }))?,
         duties: all(old.duties, duty)?,
         dropped: Vec::new(),
-        merges_claims: false,
         revocations: RevokedDigest(old.revocations),
         drops: Default::default(),
     })
@@ -35,7 +34,6 @@ fn duty(old: old::Duty) -> Option<Duty> {
         shape,
         constants,
         plan: PlanName(u64::from_le_bytes(old.plan)),
-        tree: TreeName(u64::from_le_bytes(old.plan)),
         revision: Revision(old.revision),
         position: old.position,
         depth: old.depth,
@@ -55,7 +53,6 @@ fn input(old: old::Input) -> Input {
         lane: 0,
         is_optional: false,
         is_timed: false,
-        held_for: Default::default(),
     }
 }
 
@@ -67,7 +64,7 @@ fn output(old: old::Output) -> Option<Output> {
             OutputKind::State(Arc::new(StateSpec { columns: all(columns, column)?, kind: state_kind(kind) }))
         }
     };
-    Some(Output { device: device(old.device), name: old.name.into(), kind, awaits_reports: false })
+    Some(Output { device: device(old.device), name: old.name.into(), kind })
 }
 
 fn column(old::StateColumn { name, low, high, start }: old::StateColumn) -> Option<StateColumn> {

@@ -13,6 +13,4 @@ mod opendss;
 mod processes;
 mod remodel;
 mod scada;
-mod slow_meters;
-mod teams;
 mod trial;

@@ -190,7 +190,6 @@ fn add_view(
         live,
         stands: false,
         stop: Default::default(),
-        fresh: None,
         running,
         span,
     });

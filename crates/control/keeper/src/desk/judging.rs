@@ -8,9 +8,8 @@ use super::Purpose;
 use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
-use crate::target::Target;
 use crate::text::shortened;
-use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket, remits, signing_again};
+use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket, signing_again};
 
 /// Of a record's description. Its statement has the whole change.
 const WHAT_BYTES: usize = 1_000;
@@ -74,9 +73,7 @@ impl Keeper {
         } else if self.is_by_a_retired_key(&request.signature, &self.ahead().content) {
             Some(RetiredKeys::refusal(&request.operator))
         } else {
-            let (content, has_a_loss) = (&self.ahead().content, self.lost_up_to().is_some());
-            let beyond_the_key = || remits::objection(request.remit.as_ref()?, &request.change, content, has_a_loss);
-            content.bars(&request.operator).or_else(beyond_the_key)
+            self.ahead().content.bars(&request.operator)
         }
     }
 
@@ -177,7 +174,7 @@ impl Keeper {
     }
 
     pub(super) fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {
-        let Request { id, change, operator, signature, .. } = request;
+        let Request { id, change, operator, signature } = request;
         let record =
             Record { operator, signature, statement: change.statement(&id), ..self.record(self.describe(&change)) };
         (Some((ticket, id)), record)
@@ -190,8 +187,7 @@ impl Keeper {
             Change::Delete { relation, row, .. } if !has_layers(relation.as_str()) => {
                 Change::delete(relation.clone(), row.clone()).to_string()
             }
-            Change::Restore { .. } => change.to_string(),
-            _ => change.in_words(&Target::of(change, &self.ahead().content).unwrap_or_default().programs),
+            _ => change.to_string(),
         }
     }
 
@@ -209,7 +205,6 @@ impl Keeper {
             slices,
             warnings,
             warned,
-            left,
             unfit: _,
             is_afresh: _,
             gained_by_overrides: _,
@@ -226,7 +221,7 @@ impl Keeper {
         }
         let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
         let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
-        let saving = Saving { roster, changes, lineage, keepers, warned, left };
+        let saving = Saving { roster, changes, lineage, keepers, warned };
         self.propose_for(answers, Step::Save(Box::new(saving)), slices);
     }
 

@@ -132,7 +132,6 @@ mod tests {
             revision,
             program: None,
             shadow: None,
-            programs: Default::default(),
             keepers: Vec::new(),
             revoked: Vec::new(),
             compiling: Vec::new(),

@@ -15,7 +15,6 @@ mod deadline;
 mod heap;
 mod history;
 mod inspect;
-mod intact;
 mod overrides;
 mod queues;
 mod routes;

@@ -35,7 +35,6 @@ pub use lines::{Lines, SharedLine};
 pub use medium::Medium;
 pub use output::lapse_of;
 use poletop_number::Number;
-use poletop_plan::write::OwnTimer;
 pub use session::{Session, WATCH};
 use tokio::sync::Notify;
 
@@ -115,10 +114,6 @@ pub trait Equipment {
     /// Whether its timer shows that it has a value in force which was meant to stay.
     fn has_no_lease(&self, _output: &str) -> bool {
         false
-    }
-
-    fn own_timer(&self) -> Option<OwnTimer> {
-        None
     }
 
     fn shows_a_timer(&self, _output: &str) -> bool {

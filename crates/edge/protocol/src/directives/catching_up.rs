@@ -6,14 +6,13 @@
 use std::time::Duration;
 
 use poletop_plan::SiteId;
-use poletop_plan::Timing;
 use poletop_plan::manifest::Summary;
 use serde::{Deserialize, Serialize};
 
 use super::DirectiveTalk;
 use crate::edge::{Post, Queue};
 use crate::link::Links;
-use crate::timing::REPEAT;
+use crate::timing::{LONGEST_LEASE, REPEAT};
 use crate::{Instant, Message};
 
 /// The least and the greatest time between repeats of a question.
@@ -39,7 +38,7 @@ pub enum CatchingUp {
 pub enum Rows {
     Settled,
     /// Frames from over so many milliseconds ago may.
-    SettledFor(u32),
+    SettledFor(u16),
     Spreading,
 }
 
@@ -47,8 +46,8 @@ impl Rows {
     pub fn settled_at(settled: Instant, now: Instant) -> Rows {
         match now - settled {
             _ if now < settled => Rows::Spreading,
-            ago if ago >= *Timing::LEASES.end() => Rows::Settled,
-            ago => Rows::SettledFor(ago.as_millis() as u32),
+            ago if ago >= LONGEST_LEASE => Rows::Settled,
+            ago => Rows::SettledFor(ago.as_millis() as u16),
         }
     }
 
