@@ -81,3 +81,12 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | A `hold` command that ends and begins while its gateway is away | **It is cured only for a numbered command.** The rest is among what cannot be cured, with its test. |
 | An `optional` reading that is left out on harsh links | **No test, and it was never traced.** It is among the limits. |
 | Seeds 79800493 and 79800085 | The same seeds, now in twelve draws each. They were never traced, so nothing shows which change cured them. |
+
+## With [unknown columns refused](ignored-columns.md)
+
+A model that wrote none of this change read both, and found neither weaker.
+
+| change | why it asks as much |
+| --- | --- |
+| `each_column_that_is_ignored_is_named_unless_it_is_a_remark` is now `a_column_is_passed_over_only_if_it_is_understood_or_the_operator_names_it`. | **The meaning has changed:** `Einheit` was warned of and is now refused, and three harmless columns need `--ignore`. It still asks for the exact warning, and for none of a remark. It adds three refusals. |
+| The story `schedule_ignores_a_column_in_another_language` is marked fixed. | It allowed two wrong saves and now allows none. It also requires that `--ignore` is obeyed. |
