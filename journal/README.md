@@ -51,6 +51,9 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Who is told news, and what twins cost](news-and-bytes.md) | Yes |
 | [Silence, derived from the rules](bands.md) | In part: see [news-and-bytes](news-and-bytes.md) |
+| [Keepalives in place of check-ins](keepalives.md) | Yes |
+| [A declared lease and pace, at the edge](declared-leases.md) | Yes |
+| [Paths that carry only 576 bytes](narrow-paths.md) | Yes |
 | [Short headers](short-headers.md) | Yes |
 | [What a packet costs a controller](cost-of-a-packet.md) | Yes |
 | [Control leaves QUIC for Noise sessions](noise-sessions.md) | Yes |
@@ -77,6 +80,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | entry | does it stand? |
 | --- | --- |
 | [A write is decided by one pure function of claims](claims.md) | Yes |
+| [Programs meet only at the gateway](programs-apart.md) | Yes |
 | [What a gateway believes, and how its versions survive](gateway-versions.md) | In part: see [boot-records](boot-records.md) |
 | [Stamps: which copy of a `kept` row is the later](stamps.md) | Yes |
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |
@@ -86,11 +90,13 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [A driver knows whom it is talking to](equipment-identity.md) | Yes |
 | [Columns and spaces that change a row's meaning](ignored-columns.md) | Yes |
 | [One manifest for each site](manifests.md) | Yes |
+| [One edge for all plans](one-edge-for-all-plans.md) | Yes |
 | [Overrides](overrides.md) | Yes, but manifests have replaced lifts and the lists in permits |
 | [Schedules](schedules.md) | Yes, but rows now wait for their manifest |
 | [The gateway's drivers](drivers.md) | Yes |
 | [The gateway: late writes, and the cost of leases](gateway.md) | No: see [gateway-versions](gateway-versions.md) |
 | [The protocol side of an IEEE 2030.5 server](sep2-server.md) | Yes |
+| [Declared ages: slow meters, and what a lease costs](declared-ages.md) | Yes |
 | [A lease as IEEE 2030.5 controls](sep2-controls.md) | Yes |
 | [Stock inverters](sunspec.md) | No: see [drivers](drivers.md) |
 
@@ -116,6 +122,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [The keepers at a million](keepers-at-a-million.md) | Yes |
 | [Keepers that cannot trust their disks](keeper-recovery.md) | Yes |
+| [A leader from three keepers of five](a-bare-majority.md) | Yes |
 | [The thread that runs Raft](the-raft-thread.md) | Yes |
 | [Permits by area](permits-by-area.md) | Yes |
 | [Planning by area](planning-by-area.md) | Yes |
@@ -183,6 +190,8 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Six independent checks, and the one that replaced them](independent-checks.md) | A record |
 | [Breaking the fixes of W1 to W25](breaking-the-fixes.md) | A record |
 | [Breaking the third design as it was built](breaking-the-third-design.md) | A record |
+| [Breaking several programs, and declared time](breaking-teams-and-time.md) | A record |
+| [Breaking the fault rules](breaking-the-fault-rules.md) | A record |
 
 ## Changes to tests, and who checked them
 
@@ -216,7 +225,6 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
-| [Declared time, programs apart and the rules about faults are held back](held-back-until-the-fault-tests-pass.md) | Yes |
 | [Where the time goes](where-the-time-goes.md) | A record |
 | [Overload still outlasts its cause](overload.md) | A record |
 | [What the fixes since a79917ef cost](what-the-fixes-since-a79917ef-cost.md) | A record |
@@ -259,10 +267,13 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 ## Correctness
 
+- [The keepers hold programs by name, and a key can be limited to some](programs-by-name.md)
+- [Lost energy has a cause](causes.md)
 - [The areas begin a change in turn](areas-begin-in-turn.md)
 - [Choosing between two logs that have diverged](diverged-logs.md)
 - [How a gateway knows that a cut has no older reading](no-older-cut.md)
-- [A proof of order that cannot overflow](a-proof-of-order.md): a design and its model, not built
+- [A proof of order that cannot overflow](a-proof-of-order.md): the design and its model
+- [Floors and marks](floors-and-marks.md): that proof as it was built
 - [Nobody does without a reading that is known to be alive](known-to-be-alive.md), in part: see [claims](claims.md#an-answer-in-doubt-may-tighten)
 - [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
 - [A reserve in the lease](reserve-in-the-lease.md)

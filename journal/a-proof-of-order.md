@@ -1,6 +1,6 @@
 # A proof of order that cannot overflow
 
-**Nothing here is built.** This is a design, and [a model](models/order.py) of it and its rivals. Every figure is the model's unless it says otherwise.
+This was the design, with [a model](models/order.py) of it and its rivals. [What was built](floors-and-marks.md) differs from it, and has the product's figures. Every figure here is the model's unless it says otherwise.
 
 **The recommendation.** Let no host ever go back on a reading. A host's newest frame then stands for all its earlier ones, so there is no history to keep. A proof is one number for each twin, and is sent only when the path changes.
 

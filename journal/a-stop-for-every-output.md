@@ -6,6 +6,17 @@ confirmed it, and exited with 0, while the battery went on at 5 kW. A stop was a
 **The rule.** `limit` goes to 0. Any other leased output goes to its `stop VALUE`, is left running by `stop none`, and otherwise is kept between 0 and its fail-safe, which counts as stopped only if it is 0.
 At first that last kind went to its fail-safe. A second tester showed that the stop then raised a charger that its rules held at 0 for a hot cable (`stop_raises_a_charger_to_its_failsafe`).
 
+**Why it must not simply go to its fail-safe.** A fail-safe is what is safe when nothing is known. During a stop the rules still run, and may know better. Of the three places where a value can be,
+the two meanings differ in two, and in both the fail-safe is the worse:
+
+| the rules give, with a fail-safe of 2 | at the fail-safe | between 0 and the fail-safe |
+| --- | --- | --- |
+| 5 | 2 | 2 |
+| 0, for a hot cable | 2: the stop has started a charger | 0 |
+| -5 | 2: the stop has reversed the flow | 0 |
+
+With a fail-safe of 0, the only one that counts as stopped, they are the same. A program that wants one exact value says `stop VALUE`.
+
 ## Where the values are written down
 
 | option | why not, or what it costs |
@@ -43,9 +54,6 @@ The refusal is kept apart from the checks, as a program's `hazards`, because kee
 | --- | --- |
 | The outside check's outputs `probe`, `wide`, `export` and `spare` are declared `stop none` | They are instruments, and its judge expects them to run on through a stop, as they did. |
 | In `stops.rs`, an output at -5 with a fail-safe of 2 is stopped at 0, and one with -2 at that | A stop no longer moves an output away from 0. The judge has the same bounds. |
-| The search's random programs get `stop none`, and a `take` where keepers demand one | A random deploy loosens nearly any stop, and was rightly refused. So the search stops only `limit`, as before, and the outputs that it adds for schedules and in the examples. |
+| The search's random programs get a `stop` clause by each output's name, and a `take` where keepers demand one | A random deploy would loosen nearly any other stop, and is rightly refused. They all had `stop none` at first, so the search did not test this rule. |
 | The search's output `allowed` has a fail-safe of 0 for -1 | It has no `take`, and was refused for ignoring its schedule. |
 | A plan that `switching.rules` makes too large with a live `position` is tried without `topology` | The checks now refuse a live topology before the compiler sees it. |
-
-**A gap.** With `stop none`, no random output but `limit` tests the stop, so `a_stop_holds_an_output_that_a_deploy_has_just_dropped` may no longer meet its case.
-A reader of the changed tests proposed `stop 0` in `deployable`, with `stop none` only where a column's range lacks 0: no later edition loosens a constant, so keepers should accept it. It has not been tried, and which seeds would fail with it is not known.

@@ -11,7 +11,7 @@ refused it, and said only "no". So nobody could tell an operator why a setpoint 
 
 The first step was not in the plan. Catching up must begin on an answer that is then refused, so it could not be part of a pure decision, nor wait for an acceptance.
 
-`merge` takes a slice of claims, and its unit tests give it two. A port holds only one, since nothing can make a second yet.
+`merge` takes a slice of claims, and its unit tests give it two. A port held only one, until [programs ran side by side](programs-apart.md).
 A write's source is part of what makes it the same as the last: a fail-safe that rules have computed is written again as theirs, as before.
 
 **Reasons** go to `poletop why` and the console as the enum. The history stores the phrase, so that old periods outlive a variant, and only for time in fail-safe.
@@ -27,7 +27,7 @@ Such an answer may now tighten a leased output that has a `take`. It is compared
 | option | why not |
 | --- | --- |
 | Let it loosen as far as the last whole value. | A cut that it has just made would lift for want of a reading. |
-| Let a new plan that has never heard the gateway carry on the old plan's value. | The new plan's rules may make more of that reading. Such a plan gives nothing looser than its fail-safe, so a deploy while a gateway is half heard still fails its neighbours safe. |
+| Let a new plan that has never heard the gateway carry on the old plan's value. | The new plan's rules may make more of that reading. Such a plan gives nothing looser than its fail-safe, so a deploy while a gateway is half heard still fails its neighbours safe. This was [later allowed](one-edge-for-all-plans.md), for a value that the new plan gives too or tightens. |
 
 An answer that cannot prove its order already renewed an equal value. That now has a test, in `tests/rules/tightening.rs` with the rest.
 
@@ -36,11 +36,7 @@ An answer that cannot prove its order already renewed an equal value. That now h
 `LEASE` meant two things: a setpoint's life, and how long to wait for anything. The first is now `plan::Timing`, in each part and duty, and the second is `PATIENCE`. Both are 1,995 ms as before.
 `Timing` stores only what a lease has beyond 2 s, so no plan can have less.
 
-The compiler emits only the default. One test gives a gateway a lease of 10 s, and nothing else has run with another. Before a program can declare one:
-
-- `Timing::LONGEST` must rise. Links, the silence after a start, the booklet and catching up go by it, for all plans at once.
-- The wire's `Span` ends at 2.55 s.
-- The limits of a rollout are constants, and the drivers, the cost model and the judges each have their own 2 s.
+[Declared leases](declared-leases.md) has what followed.
 
 A near miss: the overrides had a `PATIENCE` of their own, of 3 s, which the mechanical edit all but replaced. It is now `LONGEST_DELIVERY`.
 

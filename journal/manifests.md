@@ -42,15 +42,17 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
 - An `--at-least` waits for its manifest, and so for any slice or rows that were saved before it.
 - While the keepers have lost part of their log, they have no plan and so make no manifest. A lift is then saved with a warning, and is obeyed after the next deploy, rollback or restore.
 - A gateway that comes back with a stop from before 64 later lifts by name spreads it, for the few seconds until the keepers list it again.
+  To a node, that looks just like a new stop from a keeper that reaches no leader, which must hold. Only a list with no end could tell them apart. Two other ways were weighed and not built.
+  A leader could seal the position that the stop is about to have, but a later term would then cover a stop that was never committed, and end it. Or the gateway could keep the stop to itself until it
+  has a newer manifest, which may show that it has been covered. That would not help a pole that was off, and would keep a real stop from restored keepers.
 
 ## What is left
 
-- A gateway that restarts while its plan is early, or has only just been given the device, has no last write to go by. It writes that plan's fail-safe. The story `a_restart_writes_an_early_plans_failsafe` shows it. The disk would have to keep the last whole plan's.
-- A `hold` command or a state of an early plan waits only if it is higher than the last.
+- A gateway with an empty or old disk, or one that has only just been given the device, has no last write to go by. Once its wait for rows is over, it writes the early plan's fail-safe.
+  It sees the same whether the missing rows are an envelope of 0 or concern another device, and whether or not the device still has another start's lease, which promise 2 says must end.
 - Slices, bundles and pieces still travel by three protocols. One transfer for all large parts was not built.
 - In the model the keepers and hosts are abstract. Only the gateway's logic is the product's own. It has about 39,000 states, for every history of two events.
-- Of 320 new seeds from 79.9, 117.9, 118.9 and 137.9 million, nine were late or left a bystander in fail-safe, and one ran out of time. Four more are not traced, or not to manifests:
-  79900022 (`order`, an old disk), 79900010 and 79900046 (a stop at an output other than `limit`), and 118900059 (`stale`: an older plan's lower fail-safe amid deploys).
+- Of 320 new seeds from 79.9, 117.9, 118.9 and 137.9 million, nine were late or left a bystander in fail-safe, and one ran out of time. Four more [were traced later](bugs/six-seeds-of-the-fourth-round.md).
 
 ## What went wrong
 
@@ -59,11 +61,15 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   An old test that damages each byte of an assignment led to it. The model now has both sites at one revision.
 - **An early plan's fail-safe was written,** though its values were held back. So a deleted tag still overtook a lower schedule, at 1.5 kW for 10 s. The model gives an output no fail-safe.
   An output now keeps the fail-safe of its last write until the plan's manifest is whole. Under `take max` an early plan changes nothing.
+  A restart forgot that, and wrote 1.5 kW again. The disk already listed the fail-safes that its assignment would not tell the next start of, so this one joins that list, in the same save as the early assignment.
+  To save an assignment only once it is whole would have been simpler, but a tag that had come early would then be lifted by a restart.
+- **An early plan's `hold` command waited only if it was higher, and its states not at all.** A deleted tag could so send `open` to 0 ahead of the rows that kept it at 1. Any change of those now waits, if it could depend on a schedule.
+  To hold up all of them would have been simpler, but a latch that reads only a voltage would then not trip while a day of envelopes was on its way.
 - **An early plan's answers were taken the moment that its rows came,** though they rested on the rows before. They now need readings from after that. The model gives a value no age.
 - **A lifted override never ended** at a gateway that had been off, if the newest manifest no longer covered its save. Its host had an older one that did, and so dropped the piece without telling the keepers.
   The gateway refused that one for its age. It now keeps it, as its host does.
 - **A keeper looped until memory ran out.** It could not yet be sure of its log, fell back on the saves that it had noted for a plan, found those out of date, and issued them again. Seed 117900021 showed it.
-  Other changes have since redrawn that seed, and no test has taken its place.
+  Other changes have since redrawn that seed, and three kinds of restart on the keepers' bench, in 280 draws, did not meet it. A unit test sets the state up instead. Noted saves now go out only once.
 - Restored keepers gave out an override before their plan. Their board ended it by a manifest and, having no plan of theirs, did not tell them. So it stayed listed.
 - An override with both bounds was confirmed while only the upper was in force (seed 79900158).
 - A host that was behind took every turn at a gateway, with rows that no manifest would name (seed 117900063).

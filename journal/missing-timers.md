@@ -24,6 +24,11 @@ The disk only notes which had ended, as a hint for the bound. I rejected trustin
 I also rejected letting every blind timer's cut bound the fail-safe. It never lifts a cut, but a timer of an hour would then cut 55 minutes early.
 The cost: after an empty disk or a move, the output has its declared fail-safe and not the cut, until the timer ends.
 
+**An upgrade.** Earlier releases saved nothing of a timer. Take two runs of `limit(I, 0) if hot(I) for 1 h`, in each of which the old gateway is stopped, and so writes its fail-safe of 1 kW.
+In one the atom has held for two hours, and in the other for two minutes. The new gateway finds the same state file and the same value at the device, and hosts have only the last 3.7 s.
+The first run wants 0 at once. The second wants the declared fail-safe, since a timer never ends early. To take every timer for ended would cure the first, at the price of that early cut and of
+a cut of every healthy device until its first answer. It could not undo the old gateway's own write either. So this stays open, as for an empty disk, and the changelog says to hold such devices with an override.
+
 **The first deploy.** A gateway's first start looks just like one with a replaced disk. With every timer blind, an atom that holds from the first deploy kept its output in
 fail-safe for the timer's whole time, and the simulator's warm-up waited for that, which shifted two tests by 14 s and 5 s. Three ways to tell were tried:
 

@@ -1,5 +1,7 @@
 # How a gateway knows that a cut has no older reading
 
+Routes and courses have since given way to [floors and marks](floors-and-marks.md). Dates, stamps and digests stay.
+
 **The problem.** Twins answer independently, and sums of news cannot order their answers. `trail.rs` guessed from the values, with four exceptions, and [outputs went back](bugs/output-steps-back-on-an-older-reading.md).
 The rule is now that a value changes only on a cut that has no older reading than its last write's. It is easy to obey. The work was in proving it soon enough, since a change that cannot be proved waits, and may lose its lease.
 

@@ -18,6 +18,6 @@ Every one has a timer of its own, with a longest gap, so none of them slows down
 | The link drops a repeated request for twelve times the queue's delay. This is *the gate*. | 37,045 | 38,246 | 250 to 700 ms |
 | The gate, on all notes and mirrors too, for twice the delay | 26,063 | 37,090 | 170 ms |
 | The edge's four, and the gate on requests and mirrors | 19,582 | | under 100 ms |
-| That, with shorter gaps, and a full link counted as overloaded | 12,339 | | empty |
+| That, with a full link counted as overloaded | 12,339 | | empty |
 
-The gate holds the queue short, which nothing else did. But a dropped packet is a lost one to whoever sent it, so gateways are given up and exchanges of several steps seldom finish. Control came back about 5 s after the stop was lifted at best, and mostly only as the run ended. None of it was kept.
+The gate holds the queue short, which nothing else did. But a dropped packet is a lost one to whoever sent it, so gateways are given up and exchanges of several steps seldom finish. Control came back 8 s after the last change at best.

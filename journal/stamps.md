@@ -105,6 +105,8 @@ Old disks still wrote one fail-safe after the new gateway, in 50 cases of 400. T
 - The gaps between repeats of a patch doubled without regard to whether the host was heard. After a cut of 9 s a jump waited several seconds more.
 - Splitting `permits.rs` turned up an older bug. A start looked for its assignment after that had been taken off its copy of the disk, so every disk that had had a permit passed for an idle one, and ignored what its hosts remembered.
   A disk from before a device came then wrote no fail-safe to it until a leader answered. The plain mend would have had a sound disk that has let go of a device believe two hosts that missed that. So a remit counts only if it is later than the disk's assignment.
+- An empty disk with no leader wrote its fail-safes as soon as two hosts had vouched for its devices, one round trip before it had read their records. So a latch was lifted for 50 ms, which a tester (a model) saw.
+  A gateway with a `kept` state now acts on their word only once it has read them.
 
 ## What no design can cure
 

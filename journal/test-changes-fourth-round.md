@@ -13,7 +13,6 @@ These still ask less than they did.
 | `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` has become a known issue. | It allowed no such fail-safe in 120 draws, and passed at `1dd232bf`. It now allows three. Today's build had one, and the earlier build none in 360 other draws, so it may be a regression. | Play the same draws on both builds, and cure any difference. |
 | The half of `explain_foretells_the_busiest_boards_bytes…` with `local` gateways has become a known issue. | 1.7 times on the mean, where one draw had to be within 1.5. [The cause is known](bugs/explain-leaves-out-the-proofs-of-order.md). | Count the proofs in the cost model. |
 | A lifted stop can come back after 64 later ones, until a leader hears of it. | Any node used to end it after a hundred. It now has a known issue. | End it with no leader. |
-| The search declares every random output but `limit` as `stop none`. | No random program tests a stop of other outputs. Its pinned seed of a dropped output under a stop may test nothing. | Declare `stop 0`, which no later program loosens. |
 
 These were weaker, and have been mended. The reader read each mend.
 
@@ -48,7 +47,7 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | change | why | is it as strict? |
 | --- | --- | --- |
 | Tests of named absences and doubt, of lifts as messages and the waits between kinds of change, of what hosts stored of leases, of mixed fleets, and of `testbed/twins`, are deleted. | They went with their mechanisms. | Each meaning that is left has a test, but for those in the first table. |
-| Eight stories, the Rust tests and one outside check of going back a release are deleted. | Going back is now a restore. | They went with their mechanism, and the joining of two logs is still tested. No test plays the new procedure. |
+| Eight stories, the Rust tests and one outside check of going back a release are deleted. | Going back is now a restore. | They went with their mechanism, and the joining of two logs is still tested. The story `going_back_a_release_by_a_restore` plays the new procedure, given the earlier build. |
 | Tests of `hold` outputs behind `optional` readings, ramps or states that are not `kept` want one command and an alarm. | Those outputs are not sure. | They ask less, by design. Sure outputs must have every command, now at a device that shows each repeat. |
 | Three stories count only writes that are `new`. | The client is told of a value that may be in force. | Yes. The manual has always said that such a write is no actuation. |
 | `known_issue_` tests give a figure in place of `should_panic`, and four open stories are now played. | They passed however bad they got. | Stricter. Many bounds are loose. |
@@ -56,7 +55,7 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | Wide bands must save 2% over twelve draws, where they had to save anything in each of three. | One draw's losses can outweigh it. | Yes on the whole, though one draw may now go the other way. |
 | Four of the first seeds with rare faults are excused `bystanders`, and a known issue counts them. | They meet the deaf gateway's open bug. | Yes. They ask all that they did. A bound of 48 among 50 outputs says little. |
 | The plant runs equipment's timers at devices that no gateway samples. | A dropped output never lapsed, so a right write looked like a duplicate. | Yes. No excuse is added. |
-| An open scenario is bounded on the mean of six seeds, with the same bounds. | One draw [gave 4 or 162](bounds-from-one-draw.md). | Stricter than at `1dd232bf`, where none had a bound. A void draw fails no story that is `chance`, as before. |
+| An open scenario is bounded on the mean of six seeds, with the same bounds. | One draw [gave 4 or 162](bounds-from-one-draw.md). | Stricter than at `1dd232bf`, where none had a bound. A void draw now fails it. |
 | The story `tag_without_take_lets_go` demands a refusal, where a warning did. | Such a program is refused. | Stricter. |
 | `a_gateway_that_is_moved_to_a_dark_area…` has become a known issue. | It always asserted that the others fail safe, which `bystanders` rightly fails. | Yes. Its faults and assertions are the same, and every other check must pass. |
 | The test of deep formulas counts instructions. | Times failed by luck. | Yes: the same programs and factor, with no best of 50. It cannot see a cost that is only in the cache. |
@@ -69,6 +68,31 @@ No doctored record shows that `stops.rs`, `with_standing_rows`, `last_to_declare
 | Two stories' wild readings are `0xfff0`, not `0xffff`. | That now means no value. | Yes. They would otherwise test nothing. |
 | The test of a lift through a rotation waits for a new manifest, where it waited for a new lift. | Lifts have no seals of their own. | Yes. |
 | Repeated changes must warn that they are not in force, some programs gain `take min`, maps gain `signs_of_life`, bulk saves say `--no-wait`, and the console's tests answer a new question. | New refusals and warnings. | Yes. |
+
+## Late changes
+
+Another reader (a model), who wrote none of these, checked them afterwards.
+
+| change | is it as strict? |
+| --- | --- |
+| A state that is played back bounds the fail-safe. | Yes. No test changed. Only a simulation can make a sensor stand in for a state, so no real gateway reads another bound. |
+| A rule of `plain` in `cases/second-tags` gained a reading. | **No.** It showed that with no `take` a rule that needs no reading bounds nothing, which programs in force still rely on. `with_no_take_a_candidate_that_needs_no_reading_bounds_no_failsafe` now shows that. |
+| The test of freed memory has a process of its own. | Yes. Its body is the same, and other tests' memory can no longer raise its baseline. |
+| The console's test reads the first row of the feeders' panel. | Yes. It demands the same row. It never meant to assert that there is no alarm, though why there was one is not known. |
+| `stop_leaves_a_battery_discharging` waits 3 s before the stop. | Yes. It asserts the same, and now always meets the case in which the stop must be confirmed. |
+| `restore_of_the_right_backup_leaves_out_its_schedules` saves with `--yes`. | **No.** All its saves did, so a refusal before the loss, or after the right restore, would have passed. Only the save that does drop lost rows says so now. That one is stricter, since the right row can then come only from the backup. |
+| The wait for a newer assignment runs from the first word of it. | Yes. No test changed. |
+
+These came with the cures of the last wrong values.
+
+| change | why |
+| --- | --- |
+| `shared` in `cases/through-states` is held by a neighbour's state, and `liftable-latches.rules` has gone with its warning. | [Every latch now holds](marks-through-states.md#latches-that-no-gateway-can-read-alone). The new `shared_up` shows the same marks. |
+| `phantom` goes by what a plan computes. The compiler's wiring takes no latch's value below a silent site. | So does the gateway. Neither changes anything for a program with no such latch. |
+| Three columns of a schedule's test need `--ignore`. | [They are not understood](ignored-columns.md#a-column-must-be-understood), so they are refused without it. |
+| `stale` allows a start with an old disk its own program's `stop` value, once a stop has been given. | Seed 79930026. It is a new excuse, for one value of one write, and a doctored record shows both limits. |
+| Four more corrections of the judges, for runs with several programs. | [Five seeds](bugs/six-seeds-of-the-fourth-round.md) showed them. None has a doctored record. |
+| The search lets keepers refuse a deploy that declares an output `hold` after a stop. | Its stops now hold those outputs. Before, they tested none. |
 
 ## The 21 rows of wrong or missed values
 
@@ -90,3 +114,52 @@ A model that wrote none of this change read both, and found neither weaker.
 | --- | --- |
 | `each_column_that_is_ignored_is_named_unless_it_is_a_remark` is now `a_column_is_passed_over_only_if_it_is_understood_or_the_operator_names_it`. | **The meaning has changed:** `Einheit` was warned of and is now refused, and three harmless columns need `--ignore`. It still asks for the exact warning, and for none of a remark. It adds three refusals. |
 | The story `schedule_ignores_a_column_in_another_language` is marked fixed. | It allowed two wrong saves and now allows none. It also requires that `--ignore` is obeyed. |
+## With [one edge for all plans](one-edge-for-all-plans.md)
+
+| change | why it asks as much |
+| --- | --- |
+| `no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears` and `sites_that_no_keeper_can_reach…` now deploy programs that change every share. | Their old deploys leave the shares alone, so the sites that lack them now count, and nothing would be missing. Each asserts what it did. A new test plays the old deploys, and requires the full count with no fail-safe. |
+| `a_new_plan_that_has_never_heard_a_living_gateway_gives_nothing_looser_than_the_failsafe` now ends in `…_than_the_old_ones_value`. | **The meaning has changed:** such a plan may renew or tighten. It keeps its three values and gains two, on either side of the old plan's. A new test forbids keeping a value that was computed without the gateway. |
+| `mixed_revision` accepts a frame of another plan if the plan above lists its name. | That is the new rule. Every answer on the chain must still be of the write's plan, and `phantom` still compares each value with the reference under that revision. |
+| Four known issues are plain tests: a deaf gateway, a stream of facts, a deploy's packets and a timer at a deploy. The four seeds beside a deaf gateway are no longer excused in `the_first_seeds_with_rare_faults_pass`. | Each now allows no fail-safe. |
+| The frames of the controller's and the gateway's stubs name their plan. | Every frame does. |
+
+## With [narrow paths](narrow-paths.md) and [a bare majority](a-bare-majority.md)
+
+| change | why it asks as much |
+| --- | --- |
+| `each_packet_leaves_at_once_and_alone_whatever_has_been_lost` allows questions of 9 bytes, two a second on each route. | **It allows packets that it did not,** since a narrow path cannot be found with none. Each message must still leave at once in one datagram, whose length is now checked too. |
+| The keepers' model begins the second round again for a late pledge, as the code does. | Its properties are the same, and the old rule is a planted flaw. |
+## With [programs by name](programs-by-name.md) and [causes](causes.md)
+
+| change | why it asks as much |
+| --- | --- |
+| `a_question_about_one_feeder_runs_the_reference_on_that_feeder_alone` asserts that the whole grid was not prepared. A second reader has read this. | It used to rely on that failing for want of a snapshot, which is no longer consulted. A question with no key must still prepare it. |
+| Three tests of periods from other builds expect one more byte at the end. | A period has its causes. |
+
+## With [programs apart](programs-apart.md)
+
+Their author wrote these rows.
+
+| change | why |
+| --- | --- |
+| The check of merged writes skips a start's first wait, and lets a new start resume a long lease. | The check of one program allows both. A resumption need no longer be under the same revision, which only the merged check asks about. |
+| A start's claims end in the judges when a later start makes one for another program. | A dead gateway's last claim was taken to stand for its whole lease. |
+| The search excuses the refusal of a fact, or of a removal, whose program is absent. | Only in the seeds with several programs, which draw requests without knowing what will be in force. |
+
+## With [floors and marks](floors-and-marks.md)
+
+| change | why it asks as much |
+| --- | --- |
+| The two tests of `part/src/routes.rs` went with that file. | `order/model.rs` has the same random tree of two levels, with restarts, and an exhaustive check with four planted flaws. |
+| The frames of the model of the choice of frame have proofs. Its flaw "any other host wins a tie" compares frames but for those. | Its properties and bounds are the same, and it now covers the rule by which a node keeps to a host. |
+| The gateway's stub hosts make a proof of each answer's route, what it has passed and its stamps. | No assertion has changed. |
+| Two planted bugs are written for the new code. | They plant the same two faults. They apply, but have not been played since. |
+
+## With [declared leases](declared-leases.md)
+
+| change | why it asks as much |
+| --- | --- |
+| The judge of duplicates, and the outside check's, accept a write of the same value from a later start of its gateway, if it is marked as perhaps in force. A second reader has read this. | It is accepted only under a lease of over 2 s. Such a write renews a lease that outlasted the restart. |
+| The outside check takes `--lease`. Its lulls and pauses grow with that, and it has a new check, `upgraded`, with a forgery. | At the default they are as they were. |
+| Unit tests follow the new names and types of `Span`, `Lease` and the longest lease. | They assert the same. |

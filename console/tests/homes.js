@@ -57,7 +57,8 @@ export async function homes(answers) {
   } catch (error) {
     throw (await stop(), error);
   }
-  return { command, keepers, profile, stop };
+  const write = (name, text) => writeFileSync(join(folder, name), text);
+  return { command, write, keepers, profile, stop };
 }
 
 async function play(path, answers) {

@@ -42,6 +42,51 @@ test("homes that measure their own voltages are shown as inverters, and none is 
   await photograph(page, "homes");
 });
 
+test("a second team's program has its own tab and claim, and can be removed and brought back", async () => {
+  cluster.write(
+    "market.rules",
+    `program market.
+    table bus(id; controller) at controller. table home(id; bus) at bus.
+    output limit(home; kw: number) at home take min.
+    failsafe limit("h1", 5) if home("h1", _). limit("h1", 3) if home("h1", _).`,
+  );
+  await cluster.command("deploy", "market.rules", "--yes");
+  await see("2 programs", page.getByTestId("in-force"));
+  await page.goto(`${served.origin}/#/grid/f1/h1`);
+  const hasWon = () => row("market").getByText("won").waitFor({ timeout: 3000 });
+  for (let tries = 0; await hasWon().catch(() => ++tries < 10);) await press("Ask again");
+  await see(/^h1 is held to 3.00 of its 5 kW by the rule on line 4 of market/);
+  await see(/^4$/, row("main"));
+  const causes = { "program:market": 2.5, "override:a:<b>": 1, unknown: 0.5 };
+  const rows = [{ customer: "h1", lost_kwh: 2, causes: { "program:market": 2 } }];
+  const json = { from: "2027-01-05", to: "2027-01-05", rows, total: { lost_kwh: 4, causes } };
+  await page.route("**/historian/report*", (route) => route.fulfill({ json }));
+  await press("Show causes");
+  await see("2.000", row("program:market"));
+  await see("The override a:<b>");
+  await page.unrouteAll();
+  await photograph(page, "claims");
+
+  const goAhead = async () => {
+    await see("Its effect is large.");
+    await page.getByLabel("Go ahead with this large effect").check();
+    await press("Sign and save");
+  };
+  await page.goto(`${served.origin}/#/program`);
+  await page.getByRole("navigation", { name: "Programs" }).getByRole("link", { name: "market" }).click();
+  await see("program market.", page.locator(".editor"));
+  await photograph(page, "programs");
+  await press("Remove");
+  await see(/^limit: 1 of 14 setpoints would move, up by 1.000/);
+  await goAhead();
+  await see("(removed)");
+  await press("Roll back");
+  await see("The program market is new, and would run beside main.");
+  await press("Sign and save");
+  await see("2 programs", page.getByTestId("in-force"));
+  await cluster.command("remove", "market", "--yes");
+});
+
 test("Enter gives the stop, which is not confirmed by devices that are only sent it, acknowledge it or contradict it", async () => {
   await page.goto(`${served.origin}/#/overrides`);
   await page.getByPlaceholder("Reason").fill("a fire");

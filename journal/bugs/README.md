@@ -287,7 +287,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A large gateway's history was never recorded while anyone watched it](n-watched-gateway-has-no-history.md)
 - [A dead gateway sometimes sent its whole scope to its fail-safe, on good links](n-woken-standby-doubts-a-death.md)
 - [A new plan's value lacked a site that the old plan still heard](n-new-plan-lacks-a-living-site.md)
-- [A stream of facts costs a fail-safe on boards with little time to spare](n-stream-of-facts-on-busy-boards.md) **Open.**
+- [A stream of facts costs a fail-safe on boards with little time to spare](n-stream-of-facts-on-busy-boards.md)
 - [One stalled gateway was taken for a queue, and a healthy feeder failed safe](n-one-stalled-gateway-slows-its-pole.md)
 - [A repeated serial answer was misread where two registers had been equal](a-repeat-between-equal-registers.md)
 - [After a restore, a device that had moved since the backup had two writers](n-two-writers-after-a-restore.md)
@@ -467,6 +467,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Control returns late after many faults on good links](control-returns-late-after-many-faults-on-good-links.md) **Open.**
 - [Restarted hosts keep an override with two bounds from a gateway](restarted-hosts-keep-an-override-from-a-gateway.md)
 - [An old disk's fail-safe was written over a later program's value](an-old-disks-debt-was-paid-again.md)
+- [Six seeds that the fourth round's first search left untraced](six-seeds-of-the-fourth-round.md)
 - [Each host's reminder began the wait again](each-hosts-reminder-began-the-wait-again.md)
 - [An old disk's fail-safe followed a later one, at a device that was leaving](an-old-disks-failsafe-at-a-device-that-is-leaving.md)
 - [An old disk's fail-safe was written after later plans](an-old-disks-failsafe-outlived-later-plans.md)
@@ -652,6 +653,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [SCADA showed a lifted stop as on, and confirmed a new one that it never sent](scada-shows-a-lifted-stop-as-on.md)
 - [The SCADA stop waited behind another command](scada-stop-waits-behind-another-command.md)
 - [A master that wrote off on each scan could never read the stop point](scanned-off-keeps-the-stop-point-invalid.md)
+- [A gateway that had moved called its new host ever more seldom](a-moved-gateway-called-its-new-host-ever-more-seldom.md)
 - [A schedule after a fact lapses healthy leases](schedule-after-a-fact-lapses-healthy-leases.md)
 - [A schedule whose days ended at 23:59 was saved with gaps](schedule-whose-days-end-at-2359-had-gaps.md)
 - [A schedule's column of times of day was ignored](schedules-column-of-times-was-ignored.md)
@@ -713,7 +715,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A value beyond a register map's `min` was shown as in force](value-beyond-a-maps-min-was-shown-as-in-force.md)
 - [A setpoint that does not fit its register is shown as in force](value-beyond-its-register-is-shown-as-written.md)
 - [Vars were cut to the limit on watts, and shown as written](vars-are-cut-to-the-limit-on-watts.md)
-- [A timer goes missing if a deploy comes just after its new atom has begun](timer-goes-missing-at-a-deploy.md) **Open.**
+- [A timer goes missing if a deploy comes just after its new atom has begun](timer-goes-missing-at-a-deploy.md)
 - [Versions fell after an older backup was restored](versions-fell-after-an-older-backup.md)
 - [`watch` showed a fail-safe that was not in the device](watch-shows-a-failsafe-that-is-not-in-the-device.md)
 - [After a lift, `watch` showed 0 for a dropped limit that was at its fail-safe](watch-was-wrong-after-a-lift.md)
@@ -726,4 +728,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 ## Of `1dd232bf`, and found while those were being fixed
 
 - [`explain` leaves out the proofs of order](explain-leaves-out-the-proofs-of-order.md)
+- [A pole that was cut off kept its gateways from the true root's answers](a-cut-off-root-twin-kept-its-gateways.md)
 - [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
+- [Two faults of very slow links](two-faults-of-very-slow-links.md)
+- [A new leader proved twice that it led](a-new-leader-proved-itself-twice.md)
+- [Waiting for proofs aged the leases of a still scope on harsh links](waiting-for-proofs-aged-a-still-scope.md)
+- [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)
+- [After two restores, a rollback gave an older program than the one named](rollback-between-two-restores-gave-an-older-program.md)
+- [Moving a latched device back lifted the others' cut](moving-a-latched-device-back-lifted-the-others-cut.md)

@@ -14,3 +14,5 @@ So a feeder that moves to hosts which are all new to it can still be hurried.
 **Tests.** `a_gateway_that_joins_a_site_has_missed_none_of_its_earlier_changes`, and the story `a_feeder_that_changes_its_pole_is_hurried_by_anothers_fact`.
 
 **What is left.** Another tester (a model) found that `timers` 967 still broke P37 after the fix. With twelve poles in the area in place of two, the story showed in 3 moves of 6 on d9db07aa, and with a move to another area in 1 of 6. Not fixed. The story `a_feeder_that_moves_to_new_hosts_is_hurried_by_anothers_fact` shows it.
+
+A gateway that has moved now also leaves its new site's earlier deadlines out by itself. The story then showed in 1 move of 6, for 0.04 s, where it had in 2. That was not traced.

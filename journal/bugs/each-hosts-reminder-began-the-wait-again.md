@@ -8,6 +8,7 @@ and each began the wait again. No assignment of that revision came: their receip
 **Fix.** The wait for one revision runs from the first word of it. That allows nothing new, since the three words might have come together. A host that repeats itself has not heard the
 gateway's answer, and still begins the wait again.
 
-**Left.** Why a host speaks of a revision that brings the gateway no assignment was not traced. It still costs a lapsed output 2 s.
+**Why no assignment came.** A host reminded a gateway that had left its site of that site's newest revision, which the gateway's own site need never reach. It now names only the first revision
+at which the gateway could have left: `a_gateway_that_has_left_is_reminded_only_of_the_first_revision_at_which_it_could_have`.
 
 **Test.** `an_idle_gateway_soon_has_new_work_though_its_controller_has_moved`, unchanged.

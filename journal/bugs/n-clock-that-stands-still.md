@@ -73,6 +73,9 @@ since the draw had stopped failing before the fix. The test is `a_loss_is_not_cl
 **A loss of under a tick.** A peer was a witness only if it had leapt by 200 ms, since links often become a little quicker. But no link can date a datagram in our future, so a peer that has done that is now a witness to a leap of any size.
 The shrunken seeds 79001109 and 79002234 stretched a lease in 2 and 10 draws of 40, and 119000264 in 2 of 24. Now none does. It costs nothing, and has a case in `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
 
+In one draw of 30000012 a host lost 225 ms on harsh links. A gateway's datagram from just after took 1.3 s, and was dated 221 ms too late, which stretched a lease by 185 ms.
+Later datagrams had overtaken it. By our reading their lag had cleared the allowance for the loss, since that takes a link to hold nothing up for over a second. That is not fixed.
+
 Two others were put down to the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
 
 **Open.** Three cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that was paused with its host can write from an old reading until some datagram from another board has come:

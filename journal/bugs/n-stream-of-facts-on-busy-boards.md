@@ -1,6 +1,6 @@
 # A stream of facts costs a fail-safe on boards with little time to spare
 
-**Open.** With a fact every 0.45 s, a tester saw a healthy feeder fail safe. That had [another cause](n-one-stalled-gateway-slows-its-pole.md), which is fixed, but the search for it found this one.
+With a fact every 0.45 s, a tester saw a healthy feeder fail safe. That had [another cause](n-one-stalled-gateway-slows-its-pole.md), which is fixed, but the search for it found this one.
 
 The simulator shows it on the village, with 31 facts in 14 s. Each cell counts the draws, of three, in which a healthy feeder failed safe.
 
@@ -13,8 +13,8 @@ The simulator shows it on the village, with 31 facts in 14 s. Each cell counts t
 It takes no dead gateway. The stream is enough, on boards so slow that a cold start takes 3.7 s and not 2. A fail-safe is no wrong answer, but
 `docs/promises.md` says that a deploy causes none.
 
-The likely cause is that each fact is a plan, which must be fetched, woken and run beside the last. That was not profiled, and no fix was tried.
+**Cause.** Each fact was a plan with edges of its own, which had to be woken and run beside the last.
 
-**Left to try.** Keepers could publish no more often than their slowest site takes plans up, within the 5 s of a change. Or a fact could change a running plan, and not replace it.
+**Fix.** All plans of a tree now share [one edge](../one-edge-for-all-plans.md).
 
-**Test.** `known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare`.
+**Test.** `a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare`.

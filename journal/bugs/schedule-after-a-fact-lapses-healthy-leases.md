@@ -8,10 +8,10 @@ buses of the whole scope failed safe, in 4 turns of 4. They did not before that 
 The cause, from reading: once a gateway has such rows, `Outputs::admit` refuses each answer of the old plan that would raise an output, and so renews no lease.
 The new plan meanwhile waits to give the dead up, for longer than the lease has left.
 
-**Not fixed,** and the change stays: without it a tagged inverter has full power. Three ways out were weighed, and none was built.
+The change stays: without it a tagged inverter has full power. Three ways out were weighed, and none was built.
 
 - Renewing the value in force would prolong a setpoint that no fresh cut gives, against promise 2.
 - Holding the rows back until the old plan has ended would run the new plan on older rows. If the gateway has missed two saves, that is again a state that was never saved. It would also delay rows that cut.
 - Letting the old plan keep the old rows needs a set of rows for each plan, in the gateway and in the judges.
 
-The story `a_schedule_after_a_fact_lapses_healthy_leases` shows it.
+**Fix.** A new plan now [keeps the old one's table](../one-edge-for-all-plans.md), in which the dead have been given up. The story `a_schedule_after_a_fact_lapses_healthy_leases` passed in both of two runs.

@@ -114,6 +114,7 @@ impl Poles {
             is_computing: label.hosts[0] == host,
             silent: Vec::new(),
             refused: Vec::new(),
+            behind: Vec::new(),
             is_well: is_summed_up && label.hosts[0] == host,
         });
         sites.collect()
@@ -181,7 +182,7 @@ impl Devices {
                     written,
                     obeyed,
                     held_back: None,
-                    claim: None,
+                    claims: Vec::new(),
                     failure: None,
                     overrides: Vec::new(),
                 },

@@ -71,7 +71,7 @@ pub fn new_record(scenario: &Scenario, roster: Roster) -> Record {
     let mut record = Record::default();
     (record.run.seed, record.run.roster) = (scenario.seed, roster);
     record.run.links.push((Time(0), scenario.links));
-    record.revisions.insert(REVISION, Saved { program: scenario.program.clone(), grid: scenario.grid.clone() });
+    record.revisions.insert(REVISION, Saved::alone(scenario.program.clone(), scenario.grid.clone()));
     let deploy = Request::Deploy { program: scenario.program.clone(), grid: None, leave: Default::default() };
     record
         .operator

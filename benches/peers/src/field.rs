@@ -15,7 +15,7 @@ use crate::curtail::Power;
 /// A peer has only one.
 pub const REVISION: Revision = Revision(1);
 /// Both as in Poletop: the longest that a setpoint outlives its oldest reading, and that a reading is used.
-pub const LEASE: Duration = poletop_protocol::timing::LONGEST_LEASE;
+pub const LEASE: Duration = poletop_plan::Timing::USUAL.lease();
 pub const READING_LIFE: Duration = poletop_protocol::timing::READING_LIFE;
 /// Nothing is encrypted, but each datagram is padded with what Poletop's header and tag take.
 const SECURITY_BYTES: usize = 24;

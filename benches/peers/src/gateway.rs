@@ -96,7 +96,7 @@ impl Rival for Gateway {
         }
         (self.last_order, self.expires) = (order, Some(expires));
         for ((inverter, last), limit) in self.inverters.iter_mut().zip(limits) {
-            let lease = Lease { failsafe: inverter.failsafe(), expires: Instant(expires.0 as i64) };
+            let lease = Lease::new(inverter.failsafe(), Instant(expires.0 as i64));
             let (value, source) = limit.map_or((lease.failsafe, Source::Failsafe), |limit| (limit, Source::Rule));
             if let Some(last) = last.as_mut().filter(|last| (last.value, last.source) == (value, source)) {
                 last.lease = Some(lease);

@@ -6,8 +6,13 @@ export type NamedRow = Record<string, string>;
 export type ProgramText = { name: string; text: string };
 export type Deployed = { name: string; revision: number };
 
+export type Both<T> = { in_force: T | null; shadow: T | null };
+/** One deploy of one program. One that removed it has no file's name. */
+export type Edition = { program: string; name: string | null; revision: number };
+export type Deploys = { deploys: Deployed[]; editions: Edition[] };
+
 export type Role = "view" | "operate" | "administer";
-export type Operator = { name: string; role: Role; demo: boolean };
+export type Operator = { name: string; role: Role; remit?: string | null; demo: boolean };
 
 export type Status = {
   overrides?: Override[];
@@ -19,6 +24,7 @@ export type Status = {
   revision: number;
   program: Deployed | null;
   shadow: Deployed | null;
+  programs?: Record<string, Both<Deployed>>;
   keepers: { name: string; role: string | null }[];
   revoked: string[];
   alarms: string[];
@@ -31,9 +37,10 @@ export type Change =
   | { do: "shadow"; program: ProgramText }
   | { do: "put"; relation: string; row: NamedRow; for_s: number | null }
   | { do: "delete"; relation: string; row: NamedRow; revision: number }
-  | ({ do: "rollback"; to: number } & Terms)
+  | ({ do: "rollback"; to: number; program?: string } & Terms)
+  | ({ do: "remove"; program: string } & Terms)
   | ({ do: "promote"; fingerprint: string; insist?: boolean } & Terms)
-  | { do: "drop" }
+  | { do: "drop"; program?: string }
   | { do: "stop"; reason: string }
   | { do: "lift"; name: string; force: boolean; ids: string[] };
 
@@ -68,7 +75,7 @@ export type Fact = {
 export type Facts = { revision: number; facts: Fact[] };
 export type HistoryRecord = { revision: number; previous: number; unix_s: number; operator: string; what: string };
 export type History = { records: HistoryRecord[]; unnumbered?: HistoryRecord[] };
-export type Programs = { revision: number; in_force: ProgramText | null; shadow: ProgramText | null };
+export type Programs = { revision: number; programs: Record<string, Both<ProgramText>> };
 export type Relation = { name: string; kind: string; columns: { name: string; type: string }[]; key_len: number };
 
 export type Freshness = { oldest_ms: number | null; unheard: string[]; refresh_ms: number };
@@ -137,7 +144,13 @@ export type Diagnostic = {
   help: string[];
   fixes: Location[];
 };
-export type Checked = { accepted: boolean; diagnostics: Diagnostic[]; rendered: string; plan_text: string | null };
+export type Checked = {
+  program: string;
+  accepted: boolean;
+  diagnostics: Diagnostic[];
+  rendered: string;
+  plan_text: string | null;
+};
 
 export type Source = "rule" | "override" | "hold" | "failsafe" | "lapsed" | "presumed" | "unwritten" | "dropped";
 export type Computed = { value: number; source: Source };
@@ -155,6 +168,7 @@ export type Preview = {
   not_current?: string;
   refusal: string | null;
   diff: string[];
+  removed?: string[];
   grid_files: string[];
   differences: Comparison["differences"];
   summary: string[];
@@ -181,6 +195,7 @@ export type Reason =
   | { kind: "missing_reading"; missing: Missing }
   | { kind: "fault"; rule: Rule; fault: string; variables: Variable[] }
   | { kind: "no_candidate" }
+  | { kind: "abstains" }
   | { kind: "conflict"; candidates: Candidate[] }
   | { kind: "lapsed"; silent: string[] }
   | { kind: "partitioned"; parent: string }
@@ -192,11 +207,15 @@ export type Reason =
   | { kind: "unwritable" }
   | { kind: "untraced"; why: string };
 type Command = { kind: "set" | "next" | "rate" | "hold" | "failsafe"; values: Variable[] };
-export type Claim = Record<"failsafe" | "left_ms" | "revision", number> & { value: number | null; source: string };
+export type Claim = Record<"failsafe" | "left_ms" | "revision", number> &
+  Record<"has_won" | "abstains", boolean> & { value: number | null; source: string };
 export type HeldBack = { command: Command | null; revision: number; because: string };
 export type Account = {
   overrides?: Record<"name" | "owner" | "reason" | "allows", string>[];
   output: string;
+  program?: string | null;
+  /** Those of the other programs that set it, whose claims have not won. */
+  others?: Account[];
   site: string;
   holder: string | null;
   setpoint: (Computed & { version: number; revision: number }) | null;
@@ -235,13 +254,20 @@ export type AlarmEvent = Condition & {
 export type TrendPoint = Record<"highest_pu" | "lowest_pu" | "ceiling_pu" | "output_kw" | "limit_kw", number | null>;
 export type Trend = { period_s: number; points: (TrendPoint & Record<"time" | "recorded" | "inverters", number>)[] };
 
+/** Lost kWh, by `program:NAME`, `failsafe:PROGRAM`, `override:NAME` or `unknown`. */
+export type Causes = Record<string, number>;
+export type ReportRow = { customer: string | null; lost_kwh: number | null; causes: Causes };
+export type Report = { from: string; to: string; rows: ReportRow[]; total: ReportRow };
+
 export type PastSetpoint = Record<"value" | "least" | "most", number | null> &
   Record<"rule" | "rule_text" | "variables", string | null> &
   Record<"rule_value" | "revision", number | null> & { output: string; source: string };
 export type Past = {
   summary: string;
   is_gap: boolean;
-  measured: (Record<"time" | "seconds", number> &
-    Record<"began" | "energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu", number | null>)[];
+  measured: (Record<"time" | "seconds", number> & { causes?: Causes } & Record<
+      "began" | "energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu",
+      number | null
+    >)[];
   setpoints: PastSetpoint[];
 };

@@ -20,6 +20,7 @@ import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { finds } from "../parts/format";
 import { useCluster, useRelations } from "../shell/context";
 import { Diagram } from "./Diagram";
+import { Losses } from "./Losses";
 import { Trends } from "./Trends";
 import { WhyPanel } from "./WhyPanel";
 
@@ -93,6 +94,7 @@ function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live:
           <Trends {...{ summary, live, atMs }} pick={selected ? pick : undefined} />
           <Diagram {...{ feeder, live, ceilingPu, selected, select }} />
           <Inverters {...{ feeder, live, selected, select }} />
+          <Losses feeder={feeder.id} customer={selected} />
         </div>
         <WhyPanel device={selected} {...{ feeder, atMs, pick }} />
       </div>

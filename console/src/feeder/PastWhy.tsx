@@ -3,6 +3,7 @@ import { useAnswer } from "../api/useAnswer";
 import { Answered, Figure, Notice } from "../parts/basics";
 import { moment, number } from "../parts/format";
 import { Derivation } from "./Derivation";
+import { inWords } from "./Losses";
 
 /** A recent minute may not have been collected yet, and a late gateway can add to its reasons, so it is asked about again. */
 const every = (past: Past) => (past.is_gap ? 3000 : 30_000);
@@ -30,6 +31,9 @@ export function PastWhy({ device, atMs }: { device: string; atMs: number }) {
                   children={number(it.lowest_pu, 3)}
                 />
               </div>
+              {Object.entries(it.causes ?? {}).map(([cause, kwh]) => (
+                <p>{`${inWords(cause)} cost it ${number(wh(kwh), 1)} Wh.`}</p>
+              ))}
             </>
           ))}
           {setpoints.map((setpoint) => (

@@ -6,6 +6,7 @@ import { Answered, Notice, Panel, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { cell, count, dateAndTime, moment, number, some } from "../parts/format";
 import { useCluster } from "../shell/context";
+import { Claims } from "./Claims";
 import { Derivation } from "./Derivation";
 import { headline } from "./headline";
 import { PastWhy } from "./PastWhy";
@@ -91,22 +92,40 @@ function LiveWhy({ device, feeder }: { device: string; feeder: Feeder }) {
 }
 
 function Explanation({ account, sentence, at }: { account: Account; sentence: string; at: string }) {
-  const { setpoint, site, holder, gateway, readings, missing, disagreement, claim, held_back } = account;
+  const { setpoint, site, holder, gateway, claim, held_back, others = [] } = account;
+  const claims = [account, ...others];
   return (
     <div class="why">
       <p class="headline">{sentence}</p>
       <Standing account={account} />
       {held_back && <Waiting {...held_back} />}
-      {claim && claim.left_ms > 0 && <Winner {...claim} />}
+      {others.length > 0 ? <Claims accounts={claims} /> : claim && claim.left_ms > 0 && <Winner {...claim} />}
       <p class="quiet" hidden={account.reason.kind === "dropped" || account.reason.kind === "unwritable"}>
         At {at}. Gateway {gateway}, at site {site}, served by {holder ?? "nobody"}
         {setpoint && `, on the plan of revision ${setpoint.revision}`}
       </p>
+      <Grounds account={account} />
+      {others.map((other) => (
+        <details open={Boolean(other.disagreement)}>
+          <summary>The claim of {other.program}</summary>
+          {other.held_back && <Waiting {...other.held_back} />}
+          <Grounds account={{ ...other, setpoint: null }} />
+        </details>
+      ))}
+    </div>
+  );
+}
+
+/** Why one program claims what it does. */
+function Grounds({ account }: { account: Account }) {
+  const { readings, missing, disagreement } = account;
+  return (
+    <>
       {disagreement && <Notice tone="alarm">The central reference disagrees, which is a bug: {disagreement}</Notice>}
       <Because account={account} />
       {missing.length > 0 && <p>Missing: {some(missing.map(({ input, device }) => `${input}(${device})`))}.</p>}
       {readings.length > 0 && <Readings readings={readings} />}
-    </div>
+    </>
   );
 }
 
@@ -183,6 +202,8 @@ function Because({ account: { reason, state, setpoint } }: { account: Account })
     }
     case "no_candidate":
       return <p>No rule gives it a value.</p>;
+    case "abstains":
+      return <p>No rule gives it a value, so the program abstains.</p>;
     case "lapsed":
       return (
         <p>No fresh answer reaches its gateway. {reason.silent.length > 0 && `Silent: ${some(reason.silent)}.`}</p>

@@ -15,6 +15,10 @@ export function headline(device: string, account: Account, feeder: Feeder, ceili
     return `${device}'s ${output} is not known, because ${cause(account)}.`;
   }
   if (setpoint?.source === "override") return `${device}'s ${output} is held at ${setpoint.value} by an override.`;
+  const whose = account.others?.length ? account.program : undefined;
+  if (whose && reason.kind !== "rule" && reason.kind !== "untraced") {
+    return `${device} is at the fail-safe of ${whose}, because ${cause(account)}.`;
+  }
   if (reason.kind !== "rule") {
     const isLeft = account.holds || account.state;
     return reason.kind === "untraced"
@@ -22,11 +26,12 @@ export function headline(device: string, account: Account, feeder: Feeder, ceili
       : `${device} is ${isLeft ? "left as it is" : "out of the rules' control"}, because ${cause(account)}.`;
   }
   const ratedKw = feeder.inverters.find(({ id }) => id === device)?.ratedKw;
-  const rule = `the rule on line ${reason.winner.rule.line}`;
+  const rule = `the rule on line ${reason.winner.rule.line}${whose ? ` of ${whose}` : ""}`;
   if (output !== "limit" || !setpoint || ratedKw === undefined) return `${device}'s ${output} is set by ${rule}.`;
   if (setpoint.value >= ratedKw - ROUNDING_KW) return `${device} is free to produce its whole ${ratedKw} kW.`;
 
   const held = `${device} is held to ${number(setpoint.value, 2)} of its ${ratedKw} kW`;
+  if (whose) return `${held} by ${rule}.`;
   const buses = new Set(feeder.buses.map(({ id }) => id));
   const [peak] = readings
     .filter((it) => it.input === "voltage" && buses.has(it.device))
@@ -45,6 +50,8 @@ function cause({ reason, held_back }: Account) {
       return `the rule on line ${reason.rule.line} cannot be computed`;
     case "no_candidate":
       return "no rule gives it a value";
+    case "abstains":
+      return "every program abstains";
     case "conflict":
       return "rules give it different values";
     case "gateway_silent":

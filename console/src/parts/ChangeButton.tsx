@@ -1,7 +1,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Change, Role } from "../api/types";
-import { may, useCluster } from "../shell/context";
+import { may, ownedBy, useCluster } from "../shell/context";
 import { PreviewView, usePreview } from "./Preview";
 
 const ROLE_NEEDED: Record<Change["do"], Role> = {
@@ -14,11 +14,14 @@ const ROLE_NEEDED: Record<Change["do"], Role> = {
   deploy: "administer",
   promote: "administer",
   rollback: "administer",
+  remove: "administer",
 };
 
 type Props = {
   change: Change;
   what: string;
+  /** The name of the program that it changes, if any. */
+  of?: string;
   disabled?: boolean;
   primary?: boolean;
   onAsk?: () => void;
@@ -26,18 +29,25 @@ type Props = {
 };
 
 /** Whatever can move a device is confirmed first. A shadow cannot. */
-export function ChangeButton({ change, what, disabled, primary, onAsk, children }: Props) {
+export function ChangeButton({ change, what, of, disabled, primary, onAsk, children }: Props) {
   const { operator, save } = useCluster();
   // The change is kept as it was at the click, so that it cannot become another while the question is open.
   const [asked, setAsked] = useState<{ change: Change; what: string }>();
   const needed = change.do === "lift" && change.force ? "administer" : ROLE_NEEDED[change.do];
+  const [kind, name] = "relation" in change ? (["fact", change.relation] as const) : (["program", of] as const);
+  const isBeyondTheKey = name !== undefined && ownedBy(operator, kind)?.includes(name) === false;
+  const bar = !may(operator, needed)
+    ? `This needs the role ${needed}`
+    : isBeyondTheKey
+      ? `Your key is limited to ${operator.remit}`
+      : undefined;
   return (
     <>
       <button
         type="button"
         class={primary ? "primary" : ""}
-        disabled={disabled || !may(operator, needed)}
-        title={may(operator, needed) ? undefined : `This needs the role ${needed}`}
+        disabled={disabled || bar !== undefined}
+        title={bar}
         onClick={() => {
           if (change.do === "shadow" || change.do === "drop") return save(change, what);
           onAsk?.();
@@ -79,7 +89,7 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
   useEffect(() => dialog.current?.showModal(), []);
 
   const mayInsist = change.do === "deploy" || change.do === "promote";
-  const isGuarded = mayInsist || change.do === "rollback";
+  const isGuarded = mayInsist || change.do === "rollback" || change.do === "remove";
   const leaving = { ...change, ...(leave.trim() && { leave: byOutput(leave) }) } as Change;
   const preview = usePreview(isGuarded ? leaving : undefined, status.program?.revision);
   // A tick counts only for the preview that was on the screen.
@@ -103,7 +113,7 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
           </label>
         </p>
       )}
-      {mayInsist && (
+      {mayInsist && !operator.remit && (
         <Tick isOn={insist} set={setInsist}>
           Insist, even if the boards cannot keep the promises with this plan
         </Tick>

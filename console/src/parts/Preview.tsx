@@ -43,7 +43,8 @@ export function PreviewView({ answer: { value, error } }: { answer: Answer<Previ
         ))}
       </Notice>
       <WithoutOverrides />
-      {value.diff.length ? <Diff lines={value.diff} /> : <p>The program's text stays the same.</p>}
+      {value.diff.length > 0 && <Diff lines={value.diff} />}
+      {!value.diff.length && !value.removed?.length && <p>The program's text stays the same.</p>}
       {value.grid_files.length > 0 && <p>The grid model changes in {value.grid_files.join(", ")}.</p>}
       {value.differences.length > 0 && (
         <DataTable

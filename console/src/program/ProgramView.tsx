@@ -1,31 +1,50 @@
 import { useEffect } from "preact/hooks";
-import type { Checked, Diagnostic, Programs, ProgramText } from "../api/types";
+import type { Checked, Deploys, Diagnostic, Programs, ProgramText } from "../api/types";
 import { type Answer, useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Tag, withCode } from "../parts/basics";
 import { ChangeButton } from "../parts/ChangeButton";
 import { count } from "../parts/format";
-import { may, useCluster } from "../shell/context";
+import { may, ownedBy, useCluster } from "../shell/context";
 import { DeploysPanel } from "./DeploysPanel";
 import type { Editor } from "./editor";
 import { PlanPanel } from "./PlanPanel";
+import { MAIN, namesOf, ProgramTabs } from "./ProgramTabs";
 import { ShadowPanel } from "./ShadowPanel";
 import { useCheck } from "./useCheck";
 import { useDraft } from "./useDraft";
 import { useEditor } from "./useEditor";
 
-export function ProgramView() {
-  const programs = useAnswer<Programs>("/v1/programs", { since: useCluster().status.revision });
+/** `named` is the program that the address names. */
+export function ProgramView({ named }: { named?: string }) {
+  const { operator, status } = useCluster();
+  const programs = useAnswer<Programs>("/v1/programs", { since: status.revision });
+  const deploys = useAnswer<Deploys>("/v1/deploys", { since: status.program?.revision });
+  const names = namesOf(status, deploys.value?.editions ?? []);
+  const likely = [named ?? "", ...(ownedBy(operator, "program") ?? []), ...(status.programs?.[MAIN] ? [MAIN] : [])];
+  const name = likely.find((it) => names.includes(it)) ?? names[0] ?? MAIN;
+  const workbench = ({ programs, revision }: Programs) => {
+    const inForce = programs[name]?.in_force ?? { name: `${name}.rules`, text: `program ${name}.\n` };
+    const all = Object.values(programs).flatMap((it) => it.in_force ?? []);
+    return <Workbench key={name} {...{ name, inForce, all, revision, deploys }} />;
+  };
   return (
-    <Answered answer={programs}>
-      {({ in_force, revision }) => in_force && <Workbench inForce={in_force} revision={revision} />}
-    </Answered>
+    <>
+      <ProgramTabs {...{ names, status }} chosen={name} />
+      <Answered answer={programs}>{workbench}</Answered>
+    </>
   );
 }
 
-/** `inForce` is the program as of that `revision`. */
-function Workbench({ inForce, revision }: { inForce: ProgramText; revision: number }) {
+/** `inForce` is the program called `name` as of that `revision`, or a beginning for one that is not among `all` those in force. */
+type Props = { name: string; inForce: ProgramText; all: ProgramText[]; revision: number; deploys: Answer<Deploys> };
+
+function Workbench({ name, inForce, all, revision, deploys }: Props) {
   const { operator, status } = useCluster();
-  const [draft, setDraft] = useDraft(inForce, status.program?.revision ?? 0);
+  const { in_force: own, shadow } = status.programs?.[name] ?? {};
+  // While there is only one program, that and the grid model go together.
+  const isAlone = Boolean(own) && all.length === 1;
+  const last = isAlone ? status.program : own;
+  const [draft, setDraft] = useDraft(name, all, last?.revision ?? 0);
   const present = { basedOn: revision, baseText: inForce.text };
   // A draft has no grid model, so it can undo no change that has left the program as it was, nor its own deploy.
   const base = draft && ![draft.baseText, draft.sentText].includes(inForce.text) ? draft : present;
@@ -33,13 +52,14 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
   const edit = (program: ProgramText) => setDraft({ ...draft, ...base, program });
   const mayDiscard = () => !draft || confirm(`Discard your draft of ${draft.program.name}?`);
   const begin = (program: ProgramText) => mayDiscard() && setDraft({ ...present, program });
-  const overtaker = base === draft && status.program && status.program.revision > basedOn ? status.program : undefined;
+  const overtaker = base === draft && last && last.revision > basedOn ? last : undefined;
   const mayEdit = may(operator, "operate");
   const onEdit = (text: string) => edit({ ...program, text });
   const { frame, editor } = useEditor("Program", program.text, mayEdit ? onEdit : undefined);
   const check = useCheck(mayEdit ? { program } : undefined);
   useEffect(() => editor?.mark(program.name, check.value?.diagnostics ?? []), [editor, check.value]);
 
+  const target = check.value?.program ?? name;
   const isReady = draft !== null && program.name.trim() !== "" && check.value?.accepted;
   const actions = (
     <span class="actions">
@@ -54,6 +74,7 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
       </button>
       <ChangeButton
         change={{ do: "shadow", program }}
+        of={target}
         what={`shadow ${program.name}`}
         disabled={!isReady || !!overtaker}
       >
@@ -61,6 +82,7 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
       </ChangeButton>
       <ChangeButton
         change={{ do: "deploy", program, based_on: basedOn }}
+        of={target}
         what={`deploy ${program.name}`}
         disabled={!isReady}
         onAsk={() => setDraft({ ...base, program, sentText: program.text })}
@@ -68,11 +90,16 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
       >
         Deploy
       </ChangeButton>
+      {own && !isAlone && (
+        <ChangeButton change={{ do: "remove", program: name, based_on: revision }} of={name} what={`remove ${name}`}>
+          Remove
+        </ChangeButton>
+      )}
     </span>
   );
   return (
     <div class="halves">
-      <Panel title={draft ? "Draft" : "Program in force"} aside={actions}>
+      <Panel title={draft ? "Draft" : own ? "Program in force" : "Not in force"} aside={actions}>
         {overtaker && (
           <Notice tone="warning">
             <b>{overtaker.name}</b> was deployed as revision {overtaker.revision}, after this draft was begun. Deploying
@@ -82,12 +109,17 @@ function Workbench({ inForce, revision }: { inForce: ProgramText; revision: numb
             </button>
           </Notice>
         )}
+        {draft && target !== name && (
+          <Notice>
+            This text is the program <b>{target}</b>. Deploying it leaves <b>{name}</b> as it is.
+          </Notice>
+        )}
         <div class="editor" ref={frame} />
         {mayEdit && <Findings check={check} editor={editor} />}
       </Panel>
       <div class="stack">
-        {status.shadow && <ShadowPanel shadow={status.shadow} />}
-        <DeploysPanel open={begin} />
+        {shadow && <ShadowPanel {...{ name, shadow }} />}
+        <DeploysPanel {...{ name, deploys }} withTheGrid={isAlone && !operator.remit} open={begin} />
         {mayEdit && <PlanPanel program={program} />}
       </div>
     </div>

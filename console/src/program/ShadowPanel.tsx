@@ -9,18 +9,19 @@ import { WithoutOverrides } from "../parts/Preview";
 const EVERY_MS = 3000;
 const MOST_SHOWN = 5;
 
-export function ShadowPanel({ shadow }: { shadow: Deployed }) {
-  const path = `/v1/shadow?most=${MOST_SHOWN}`;
+export function ShadowPanel({ name, shadow }: { name: string; shadow: Deployed }) {
+  const path = `/v1/shadow?most=${MOST_SHOWN}&program=${name}`;
   const comparison = useAnswer<Comparison>(path, { every: () => EVERY_MS, since: shadow.revision });
   // What is promoted is the program whose differences are on the screen, whatever has been stored since.
   const { shadow: shown = "", fingerprint = "", revision = 0 } = comparison.value ?? {};
   const actions = (
     <span class="actions">
-      <ChangeButton change={{ do: "drop" }} what={`drop the shadow ${shadow.name}`}>
+      <ChangeButton change={{ do: "drop", program: name }} of={name} what={`drop the shadow ${shadow.name}`}>
         Drop
       </ChangeButton>
       <ChangeButton
         change={{ do: "promote", fingerprint, based_on: revision }}
+        of={name}
         what={`promote the shadow ${shown}`}
         disabled={!fingerprint}
         primary
@@ -32,7 +33,7 @@ export function ShadowPanel({ shadow }: { shadow: Deployed }) {
   return (
     <Panel title="Shadow" aside={actions}>
       <p class="quiet padded">
-        <b>{shadow.name}</b> runs on the same live readings as the program in force, and moves nothing.
+        <b>{shadow.name}</b> runs on the same live readings as what is in force, and moves nothing.
       </p>
       <WithoutOverrides />
       <Answered answer={comparison}>{(comparison) => <Differences {...comparison} />}</Answered>

@@ -1,5 +1,6 @@
 import { useEffect, useState } from "preact/hooks";
 import type { ProgramText } from "../api/types";
+import { MAIN } from "./ProgramTabs";
 
 const KEY = "poletop draft and its base";
 /** How the rules begin that the keepers add to a program for the outputs that it leaves. */
@@ -14,21 +15,24 @@ export type Draft = {
   sentText?: string;
 };
 
-/** Each tab keeps its own through a reload, and a new tab begins with the last that was edited. It is over once it is in force. */
-export function useDraft(inForce: ProgramText, deployedAs: number) {
+/** Each program has its own. Each tab keeps its own through a reload, and a new tab begins with the last that was edited. It is over once it is in force. */
+export function useDraft(name: string, inForce: ProgramText[], deployedAs: number) {
+  const key = name === MAIN ? KEY : `${KEY}: ${name}`;
   const [draft, show] = useState<Draft | null>(() =>
-    JSON.parse(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY) ?? "null"),
+    JSON.parse(sessionStorage.getItem(key) ?? localStorage.getItem(key) ?? "null"),
   );
   const setDraft = (next: Draft | null) => {
     // Ending this tab's draft must not take another tab's.
-    if (next || localStorage.getItem(KEY) === JSON.stringify(draft)) localStorage.setItem(KEY, JSON.stringify(next));
-    sessionStorage.setItem(KEY, JSON.stringify(next));
+    if (next || localStorage.getItem(key) === JSON.stringify(draft)) localStorage.setItem(key, JSON.stringify(next));
+    sessionStorage.setItem(key, JSON.stringify(next));
     show(next);
   };
-  const isInForce =
-    draft?.program.name === inForce.name &&
-    (draft.program.text === inForce.text ||
-      (deployedAs > draft.basedOn && inForce.text.startsWith(draft.program.text + LEFT_OUTPUTS)));
+  const isInForce = inForce.some(
+    ({ name, text }) =>
+      draft?.program.name === name &&
+      (draft.program.text === text ||
+        (deployedAs > draft.basedOn && text.startsWith(draft.program.text + LEFT_OUTPUTS))),
+  );
   useEffect(() => {
     if (isInForce) setDraft(null);
   }, [isInForce]);

@@ -74,8 +74,9 @@ export function Shell({ operator }: { operator: Operator }) {
           ))}
         </nav>
         {status.value && <InForce status={status.value} />}
-        <span>
-          Logged in as <b>{operator.name}</b> {operator.name !== operator.role && `(${operator.role})`}
+        <span title={operator.remit ? `Limited to ${operator.remit}` : undefined}>
+          Logged in as <b>{operator.name}</b>{" "}
+          {operator.name !== operator.role && `(${operator.role}${operator.remit ? ", limited" : ""})`}
         </span>
         <button onClick={logOut}>Log out</button>
       </header>
@@ -122,7 +123,7 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
     );
   }
   if (view === "controllers") return <ControllersView />;
-  if (view === "program") return <ProgramView />;
+  if (view === "program") return <ProgramView named={path[0]} />;
   if (view === "facts") return <FactsView />;
   const parts = view === "grid" ? decoded(path) : undefined;
   if (!parts || (parts[2] && !Date.parse(parts[2]))) {
@@ -162,12 +163,15 @@ function decoded(path: string[]) {
 }
 
 function InForce({ status }: { status: Status }) {
+  const all = Object.values(status.programs ?? {});
+  const [inForce, shadows] = [all.filter((it) => it.in_force), all.flatMap((it) => it.shadow?.name ?? [])];
   return (
     <span class="in-force" data-testid="in-force">
       {!status.leader && <Tag tone="alarm">no keeper leads: nothing can be saved</Tag>}
-      {status.shadow && <Tag tone="held">shadow: {status.shadow.name}</Tag>}
+      {shadows.length > 0 && <Tag tone="held">shadow: {some(shadows, 2)}</Tag>}
       <span>
-        <b>{status.program?.name ?? "no program"}</b> at revision {status.revision}
+        <b>{inForce.length > 1 ? `${inForce.length} programs` : (status.program?.name ?? "no program")}</b> at revision{" "}
+        {status.revision}
       </span>
     </span>
   );

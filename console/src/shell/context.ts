@@ -20,7 +20,7 @@ export function useCluster() {
   return useContext(ClusterContext);
 }
 
-/** Those of the program in force. */
+/** Those of the programs in force. */
 export function useRelations() {
   return useAnswer<{ relations: Relation[] }>("/v1/relations", { since: useCluster().status.program?.revision });
 }
@@ -28,6 +28,11 @@ export function useRelations() {
 /** Only to grey out buttons. The keepers decide. */
 export function may(operator: Operator, needed: Role) {
   return ROLES.indexOf(operator.role) >= ROLES.indexOf(needed);
+}
+
+/** The programs, facts or schedules that the key is limited to. Nothing if it is not limited. */
+export function ownedBy({ remit }: Operator, kind: "program" | "fact") {
+  return remit?.split(",").flatMap((it) => (it.startsWith(`${kind}:`) ? [it.slice(kind.length + 1)] : []));
 }
 
 /** What follows the `#` in the address. */

@@ -67,6 +67,15 @@ class Cluster:
         for name in names:
             self.processes.pop(name).communicate()
 
+    def terminate(self, *names: str) -> None:
+        for name in names:
+            self.note_out(name)
+            self.processes[name].terminate()
+        for name in names:
+            if (status := self.processes[name].wait()) != 0:
+                raise RuntimeError(f"{name} stopped with status {status}")
+            self.processes.pop(name).communicate()
+
     def pause(self, *names):
         for name in names:
             self.note_out(name)

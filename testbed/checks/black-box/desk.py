@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 from cluster import CONTROLLER_OF, FEEDER_HEADS, write_feeders
-from record import FEEDERS, Save, now
+from record import FEEDERS, USUAL_LEASE_S, Save, now
 
 PROGRAM = (Path(__file__).parent / "witness.rules").read_text()
 PATIENCE_S = 90
@@ -47,7 +47,8 @@ class Desk:
 
     def deploy(self):
         self.edition += 1
-        (self.folder / "witness.rules").write_text(PROGRAM.replace("EDITION", str(self.edition)))
+        lease = f"lease {self.record.lease_s} s.\n" if self.record.lease_s > USUAL_LEASE_S else ""
+        (self.folder / "witness.rules").write_text(PROGRAM.replace("EDITION", str(self.edition)) + lease)
         self.save("deploy", "witness.rules", "--grid", "cluster/grid", "--yes")
 
     def remodel(self, **moves):

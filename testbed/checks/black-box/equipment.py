@@ -7,7 +7,7 @@ import threading
 import time
 from decimal import Decimal
 
-from record import SAMPLES_IN_A_STEP, Write, now
+from record import SAMPLES_IN_A_STEP, USUAL_LEASE_S, Write, now
 
 SAMPLE_PERIOD_S = 0.2
 
@@ -20,6 +20,7 @@ class Equipment(threading.Thread):
         # Each meter counts from another number, so that one's sample cannot pass for another's.
         self.number, self.is_still, self.is_done = 150 * int(bus[1:]), False, False
         self.errors = []
+        self.timer = {"own_timer": True} if record.lease_s > USUAL_LEASE_S else {}
 
     def run(self):
         while not self.is_done:
@@ -35,7 +36,7 @@ class Equipment(threading.Thread):
         def send(**message):
             connection.sendall(json.dumps(message).encode() + b"\n")
 
-        send(type="offer", devices=[self.device])
+        send(type="offer", devices=[self.device], **self.timer)
         unread, next_sample = b"", now()
         while not self.is_done:
             if select.select([connection], [], [], max(0, next_sample - now()))[0]:
@@ -70,7 +71,7 @@ class Equipment(threading.Thread):
                 last.leases.append(lease)
             else:
                 fields = {key: message[key] for key in ("value", "source", "revision", "version", "failsafe")}
-                self.writes.append(Write(at=now(), leases=[lease], **fields))
+                self.writes.append(Write(at=now(), leases=[lease], is_new=message["new"], **fields))
         elif kind == "renew" and last and last.version == message["version"]:
             last.leases.append((now(), float(message["expires"])))
         elif kind != "hello":

@@ -5,6 +5,7 @@ from dataclasses import replace
 from decimal import Decimal
 
 import judge
+from record import Record
 
 
 def computed(record):
@@ -20,7 +21,7 @@ def wrong_value_in_a_lull(record):
 
 def lease_too_long(record):
     writes, n = computed(record)
-    writes[n].leases.append((writes[n].at, writes[n].at + judge.LEASE_S + 0.01))
+    writes[n].leases.append((writes[n].at, writes[n].at + record.lease_s + 0.01))
 
 
 def sample_never_taken(record):
@@ -69,6 +70,10 @@ def needless_failsafe(record):
     next(write for write in record.writes["b3"] if write.at > record.timed[0][0]).source = "lapse"
 
 
+def failsafe_in_an_upgrade(record: Record) -> None:
+    next(write for write in record.writes["b3"] if write.at > record.upgrades[0][0]).source = "lapse"
+
+
 def save_forgotten(record):
     del record.history[1]
 
@@ -105,11 +110,12 @@ FORGERIES = {
     judge.duplicate: [written_again],
     judge.deadline: [reaction_too_slow],
     judge.undisturbed: [needless_failsafe],
+    judge.upgraded: [failsafe_in_an_upgrade],
 }
 
 
 def checks_for(record):
-    return judge.CHECKS + (judge.TIMED_CHECKS if record.timed else [])
+    return judge.CHECKS + (judge.TIMED_CHECKS if record.timed else []) + ([judge.upgraded] if record.upgrades else [])
 
 
 def forgeries_are_caught(record):

@@ -1,11 +1,12 @@
 """Judges a record against docs/promises.md. Each check yields, for each case, None or what was wrong."""
 
+from collections.abc import Iterator
 from decimal import Decimal
 
-from record import FEEDER_OF, FEEDERS, SAMPLES_IN_A_STEP
+from record import FEEDER_OF, FEEDERS, SAMPLES_IN_A_STEP, USUAL_LEASE_S, Record
 
-LEASE_S = 2.0
-CONVERGENCE_S = 5.0
+# Beyond a lease.
+CONVERGENCE_S = 3.0
 DEADLINE_S = 1.0
 # A lapse is seen only after the gateway and the checker have each had a turn on the CPU.
 LAPSE_SEEN_WITHIN_S = 0.05
@@ -38,10 +39,10 @@ def save_of(record, revision):
 
 
 def convergence(record):
-    """Promise 1. From 5 s into a lull until its end, each bus holds what the last save makes of the last samples."""
+    """Promise 1. From a lease and 3 s into a lull until its end, each bus holds what the last save makes of the last samples."""
     for start, end, save in record.lulls:
         for bus, writes in record.writes.items():
-            feeder, due = FEEDER_OF[bus], start + CONVERGENCE_S
+            feeder, due = FEEDER_OF[bus], start + record.lease_s + CONVERGENCE_S
             last = [[number for at, number in record.samples[other] if at < end][-1] for other in save.feeders[feeder]]
             expected = encode(last, save.edition, save.marks[feeder])
             held = [write for write in writes if write.at <= due][-1:] + [write for write in writes if due < write.at < end]
@@ -51,12 +52,12 @@ def convergence(record):
 
 
 def stale(record):
-    """Promise 2. Every sample behind a setpoint was really taken, and no more than 2 s before its lease ends."""
+    """Promise 2. Every sample behind a setpoint was really taken, and no more than the declared lease before its own ends."""
     for bus, write in computed(record):
         for granted, expires in write.leases:
             for other, number in samples_in(record, bus, write).items():
                 taken = (at for at, it in record.samples[other] if it == number and at <= granted)
-                is_fresh = any(expires - at <= LEASE_S for at in taken)
+                is_fresh = any(expires - at <= record.lease_s for at in taken)
                 yield None if is_fresh else f"{bus} may hold sample {number} of {other} until {expires:.3f}"
 
 
@@ -107,7 +108,22 @@ def duplicate(record):
         for earlier, later in zip(writes, writes[1:]):
             is_same = (earlier.value, earlier.source, earlier.revision) == (later.value, later.source, later.revision)
             is_running = later.at < max(expires for _, expires in earlier.leases)
-            yield f"{bus} got {later} while {earlier} held" if is_same and is_running else None
+            # A new start cannot know what is in force, and renews it under a version of its own.
+            has_restarted = any(earlier.at < end and start < later.at for start, end in record.outages[bus])
+            is_renewal = record.lease_s > USUAL_LEASE_S and has_restarted and not later.is_new
+            yield f"{bus} got {later} while {earlier} held" if is_same and is_running and not is_renewal else None
+
+
+def upgraded(record: Record) -> Iterator[str | None]:
+    """A gateway that is stopped and started under a long lease leaves each setpoint in force throughout."""
+    for start, end in record.upgrades:
+        for bus, writes in record.writes.items():
+            held = [write for write in writes if write.at <= start][-1:] + [write for write in writes if start < write.at < end]
+            until = start
+            for granted, expires in sorted(lease for write in held for lease in write.leases):
+                until = max(until, expires) if granted <= until else until
+            is_unbroken = until >= end and all(write.source == "rule" for write in held)
+            yield None if is_unbroken else f"{bus} had {held} while its gateway restarted"
 
 
 def reactions(record):

@@ -9,6 +9,7 @@ FEEDERS = {"f1": ["b1", "b2", "b3"], "f2": ["b4", "b5", "b6"]}
 FEEDER_OF = {bus: feeder for feeder, buses in FEEDERS.items() for bus in buses}
 # A meter's column `high` steps at every eighth sample.
 SAMPLES_IN_A_STEP = 8
+USUAL_LEASE_S = 2
 
 
 def now():
@@ -25,6 +26,8 @@ class Write:
     failsafe: Decimal
     # When each grant of its lease came, and when it was to end: the first, and then each renewal.
     leases: list
+    # False if the gateway said that it is no actuation.
+    is_new: bool = True
 
 
 @dataclass
@@ -40,6 +43,8 @@ class Save:
 
 @dataclass
 class Record:
+    # As the program declares it.
+    lease_s: float = USUAL_LEASE_S
     # For each bus: when each sample was taken, with its number; and what was written to it.
     samples: dict = field(default_factory=lambda: {bus: [] for bus in FEEDER_OF})
     writes: dict = field(default_factory=lambda: {bus: [] for bus in FEEDER_OF})
@@ -49,6 +54,8 @@ class Record:
     lulls: list = field(default_factory=list)
     # The spells in which reactions are held to the deadline.
     timed: list = field(default_factory=list)
+    # The spells in which gateways were stopped cleanly and started again, under a long lease.
+    upgrades: list = field(default_factory=list)
     # The spells in which the checker itself did not get the CPU, so that no packet moved and no write was seen.
     stalls: list = field(default_factory=list)
     saves: list = field(default_factory=list)

@@ -2,7 +2,9 @@
 
 from time import sleep
 
-from cluster import GATEWAYS, KEEPERS, POLES
+from cluster import GATEWAYS, KEEPERS, POLES, Cluster
+from desk import Desk
+from record import now
 
 EVERYONE = KEEPERS + POLES + GATEWAYS
 
@@ -26,7 +28,7 @@ def controllers_fail(cluster, desk):
     desk.mark("f2")
     # With every controller gone for longer than a lease, only the gateways can write the fail-safe.
     cluster.pause(*KEEPERS, *POLES)
-    sleep(3.5)
+    sleep(cluster.record.lease_s + 1.5)
     cluster.resume(*KEEPERS, *POLES)
 
 
@@ -66,6 +68,17 @@ def power_fails(cluster, desk):
     cluster.start(*EVERYONE)
 
 
+def gateways_are_upgraded(cluster: Cluster, desk: Desk) -> None:
+    """Each gateway in turn is stopped cleanly and started again, and then all are."""
+    start = now()
+    for names in [[name] for name in GATEWAYS] + [GATEWAYS]:
+        cluster.terminate(*names)
+        cluster.start(*names)
+        sleep(1.5)
+    sleep(3)
+    cluster.record.upgrades.append((start, now()))
+
+
 def every_disk_fails(cluster, desk):
     """This is more than the promises cover, so the checker must fail: saves are lost, and versions start again."""
     desk.mark("f1")
@@ -76,4 +89,5 @@ def every_disk_fails(cluster, desk):
 
 
 WITHIN_THE_PROMISES = [controllers_fail, gateways_fail, keepers_fail, power_fails]
+UNDER_A_LONG_LEASE = [gateways_are_upgraded]
 BEYOND_THE_PROMISES = [every_disk_fails]

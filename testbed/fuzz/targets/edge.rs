@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, PlanName};
+use poletop_plan::{NodeId, TreeName};
 use poletop_protocol::edge::{Channel, Child, Post, Role, Unaddressed};
 use poletop_protocol::link::{Links, Sender, Unsecured};
 use poletop_protocol::{Frame, Instant};
@@ -15,7 +15,7 @@ use poletop_protocol::{Frame, Instant};
 type Event = (u8, u8, Vec<i64>, Unaddressed);
 
 fn play(role: Role, mut bytes: &[u8]) {
-    let (me, channel, mut now) = (NodeId(9), Channel { plan: PlanName(1), child: 1 }, Instant(0));
+    let (me, channel, mut now) = (NodeId(9), Channel { tree: TreeName(1), child: 1 }, Instant(0));
     let mut links = Links::new(now, me, 1, Box::new(Unsecured { me, is_gateway: false }));
     let mut child = Child::new(channel, (0..3).map(NodeId).collect(), role, poletop_plan::Timing::USUAL);
     while let Ok(((wait, host, words, note), rest)) = postcard::take_from_bytes::<Event>(bytes) {

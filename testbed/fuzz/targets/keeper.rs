@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let now = Duration::from_millis(100) * tick;
         let at = tick as usize % 3;
         // It is refused, but that is logged like any other answer.
-        keepers[at].submit(Ticket(tick.into()), Request::unsigned(tick.to_string(), Change::Drop));
+        keepers[at].submit(Ticket(tick.into()), Request::unsigned(tick.to_string(), Change::Drop { program: None }));
         keepers[at].read(Ticket(tick.into()));
         if tick == 20 {
             keepers[at] = boot(at, 1, disks[at].clone());

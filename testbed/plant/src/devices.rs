@@ -80,6 +80,8 @@ pub struct Sensor {
     pub last: Option<Values>,
     /// When that was taken. A second gateway that samples at that instant gets the same, since the record knows a reading by its time.
     pub taken: Option<Time>,
+    /// For a meter with a period of its own.
+    pub next_report: Option<Time>,
     pub series: Series,
 }
 
@@ -111,6 +113,17 @@ impl Device {
         measure_every == Devices::POLL
             || (now + measure_every - self.measures_from).as_micros() % measure_every.as_micros()
                 < Devices::POLL.as_micros()
+    }
+
+    /// Whether a sensor that reports this often does so at this poll. It does when it is first asked, and then keeps a phase of its own.
+    pub fn reports(&mut self, now: Time, sensor: usize, every: Duration) -> bool {
+        let Sensor { next_report, taken, .. } = &mut self.sensors[sensor];
+        *next_report = match *next_report {
+            None => Some(now + every.mul_f64(self.random.random_range(0.5..1.0))),
+            Some(due) if due <= now => Some(now.max(due + every)),
+            Some(_) => return *taken == Some(now),
+        };
+        true
     }
 
     /// `None` if it has nothing to say for this input.

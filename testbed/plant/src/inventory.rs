@@ -140,6 +140,10 @@ fn other_pairings(scenario: &Scenario) -> Vec<(&ProgramText, &Grid)> {
         Happening::Operator(Request::Deploy { program, grid: None, .. }) if grids.len() > 1 => Some(program),
         _ => None,
     });
+    // And each stays through the models that come with the others.
+    let all = Vec::from_iter(scenario.deployments().into_iter().map(|(program, _)| program));
+    let are_several = grids.len() > 1 && all.iter().any(|it| !poletop_language::program_name(&it.text).is_main());
+    let programs = programs.chain(all.into_iter().filter(|_| are_several));
     programs.flat_map(|program| grids.iter().map(move |&grid| (program, grid))).collect()
 }
 

@@ -56,9 +56,9 @@ impl Writes {
         self.log(output).in_failsafe = in_failsafe;
     }
 
-    /// Whether any output is.
+    /// Whether any output is, or it has yet to be controlled at all.
     pub fn in_failsafe(&self) -> bool {
-        self.outputs.iter().any(|log| log.in_failsafe)
+        self.awaits_control || self.outputs.iter().any(|log| log.in_failsafe)
     }
 
     /// Each output whose lease is still running, with its last write and the value that it would fall back to.

@@ -24,6 +24,9 @@ pub struct Obedience {
     /// By output and device: the versions of those writes that changed only the value that the equipment reverts to.
     #[serde(default)]
     pub reversions: BTreeSet<(Arc<str>, Arc<str>, u64)>,
+    /// The same of each write that said that its value may be in force, as it was. A driver only renews that.
+    #[serde(default)]
+    pub resumptions: BTreeSet<(Arc<str>, Arc<str>, u64)>,
     #[serde(default)]
     pub rows: crate::ScheduledRows,
 }
@@ -38,7 +41,12 @@ impl Obedience {
         }
         self.forgetful_failsafes.extend(other.forgetful_failsafes);
         self.reversions.extend(other.reversions);
+        self.resumptions.extend(other.resumptions);
         self.rows.merge(other.rows);
+    }
+
+    pub fn only_resumed(&self, output: &str, device: &str, version: u64) -> bool {
+        !self.resumptions.is_empty() && self.resumptions.contains(&(output.into(), device.into(), version))
     }
 
     pub fn changed_only_the_reversion(&self, output: &str, device: &str, version: u64) -> bool {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::Grid;
+use poletop_language::{Grid, Program};
 use poletop_plan::Revision;
 use poletop_scenario::{Action, Burst, Conditions, Network, NetworkChange, ProgramText, Request, Roster, Traffic};
 use serde::{Deserialize, Serialize};
@@ -56,11 +56,28 @@ pub struct Run {
     pub share: Option<Share>,
 }
 
-/// A program with the facts in force.
+/// The programs and the facts in force.
 #[derive(Clone, Debug)]
 pub struct Saved {
+    /// The first in order of name, which is `main` if there is one.
     pub program: ProgramText,
+    pub beside: Vec<ProgramText>,
     pub grid: Grid,
+}
+
+impl Saved {
+    pub fn alone(program: ProgramText, grid: Grid) -> Saved {
+        Saved { program, beside: Vec::new(), grid }
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = &ProgramText> {
+        [&self.program].into_iter().chain(&self.beside)
+    }
+
+    /// Those that are well formed.
+    pub fn checked(&self) -> Vec<Program> {
+        self.programs().filter_map(|it| poletop_language::check(&it.name, &it.text).ok()).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

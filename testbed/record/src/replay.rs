@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::{Grid, Program, check, leave};
+use poletop_language::{Grid, Program, ProgramName, check, leave, program_name};
 use poletop_plan::Revision;
-use poletop_scenario::Request;
+use poletop_scenario::{ProgramText, Request};
 
 use crate::{Answer, Record, Saved, ScheduleRequest};
 
@@ -15,20 +15,8 @@ pub struct Replay {
     model: Grid,
     /// Every put and delete, since they outlast a deploy.
     facts: Vec<Request>,
-    in_force: Option<(Program, Saved)>,
-}
-
-/// Carries out a put or a delete. One that does not fit this program or grid waits for one that it does.
-fn change(fact: &Request, program: &Program, grid: &mut Grid) {
-    let changed = match fact {
-        Request::Put { relation, row } => grid.put(program, relation, row),
-        Request::PutFile { relation, file } => grid.put_all(program, relation, file),
-        Request::Delete { relation, row } => grid.delete(program, relation, row),
-        Request::Deploy { .. } | Request::Overriding(_) | Request::Schedule { .. } => return,
-    };
-    if let Ok(changed) = changed {
-        *grid = changed;
-    }
+    programs: BTreeMap<ProgramName, (Program, ProgramText)>,
+    in_force: Option<Saved>,
 }
 
 impl Replay {
@@ -36,31 +24,51 @@ impl Replay {
     pub fn apply(&mut self, request: &Request) -> Option<&Saved> {
         match request.clone() {
             Request::Deploy { mut program, grid, leave } => {
-                if let (Some((old, _)), Ok(new)) = (&self.in_force, check(&program.name, &program.text)) {
-                    program.text += &leave::rules(old, &new, &leave).unwrap_or_default();
+                let name = program_name(&program.text);
+                if let (Some((old, _)), Ok(new)) = (self.programs.remove(&name), check(&program.name, &program.text)) {
+                    program.text += &leave::rules(&old, &new, &leave).unwrap_or_default();
                 }
                 self.model = grid.unwrap_or_else(|| self.model.clone());
-                self.in_force = check(&program.name, &program.text).ok().map(|checked| {
-                    let mut grid = self.model.clone();
-                    self.facts.iter().for_each(|fact| change(fact, &checked, &mut grid));
-                    (checked, Saved { program, grid })
-                });
+                self.programs.extend(check(&program.name, &program.text).ok().map(|it| (name, (it, program))));
+                self.begin_again();
+            }
+            Request::Remove(name) => {
+                self.programs.remove(&name);
+                self.begin_again();
             }
             Request::Overriding(_) => return None,
-            fact => self.add(fact),
+            fact => {
+                if let Some(saved) = &mut self.in_force {
+                    change(&fact, self.programs.values().map(|(program, _)| program), &mut saved.grid);
+                }
+                self.facts.push(fact);
+            }
         }
-        self.in_force.as_ref().map(|(_, saved)| saved)
+        self.in_force.as_ref()
     }
 
-    pub fn program(&self) -> Option<&Program> {
-        self.in_force.as_ref().map(|(program, _)| program)
+    pub fn programs(&self) -> impl Iterator<Item = &Program> {
+        self.programs.values().map(|(program, _)| program)
     }
 
-    fn add(&mut self, fact: Request) {
-        if let Some((program, saved)) = &mut self.in_force {
-            change(&fact, program, &mut saved.grid);
-        }
-        self.facts.push(fact);
+    fn begin_again(&mut self) {
+        let mut grid = self.model.clone();
+        self.facts.iter().for_each(|fact| change(fact, self.programs(), &mut grid));
+        let mut texts = self.programs.values().map(|(_, text)| text.clone());
+        self.in_force = texts.next().map(|program| Saved { program, beside: texts.collect(), grid });
+    }
+}
+
+/// Carries out a put or a delete. One that fits no program, or not this grid, waits for one that it does.
+fn change<'a>(fact: &Request, mut programs: impl Iterator<Item = &'a Program>, grid: &mut Grid) {
+    let changed = programs.find_map(|program| match fact {
+        Request::Put { relation, row } => grid.put(program, relation, row).ok(),
+        Request::PutFile { relation, file } => grid.put_all(program, relation, file).ok(),
+        Request::Delete { relation, row } => grid.delete(program, relation, row).ok(),
+        Request::Deploy { .. } | Request::Remove(_) | Request::Overriding(_) | Request::Schedule { .. } => None,
+    });
+    if let Some(changed) = changed {
+        *grid = changed;
     }
 }
 

@@ -66,6 +66,14 @@ impl Series {
         self.count += 1;
     }
 
+    /// The readings of both, which must have the same columns.
+    pub fn merged(&self, other: &Series) -> Series {
+        let (mut all, mut merged) = (Vec::from_iter(self.iter().chain(other.iter())), Series::default());
+        all.sort_by_key(|sample| sample.at);
+        all.iter().for_each(|sample| merged.push(sample.at, &sample.values));
+        merged
+    }
+
     pub fn len(&self) -> usize {
         self.count
     }

@@ -21,7 +21,7 @@ fn record() -> Record {
     ];
     let grid = Grid::parse(sheets.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
     let run = Run { zero: at(1.0), end: at(30.0), roster: Roster::of(&grid), ..Run::default() };
-    let saved = Saved { program: ProgramText { name: "p.rules".into(), text: "// nothing".into() }, grid };
+    let saved = Saved::alone(ProgramText { name: "p.rules".into(), text: "// nothing".into() }, grid);
     Record { run, revisions: [(Revision(1), saved.clone()), (Revision(2), saved)].into(), ..Record::default() }
 }
 

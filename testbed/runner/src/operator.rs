@@ -163,8 +163,8 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
-        let program = self.replay.lock().expect("nothing panics holding it").program().cloned();
-        let change = packed(request.clone().into_change(&id), program.as_slice());
+        let programs = Vec::from_iter(self.replay.lock().expect("nothing panics holding it").programs().cloned());
+        let change = packed(request.clone().into_change(&id), &programs);
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
         let mut outcome = self.client.change_as(id.clone(), change);
         for _ in 1..if Operator::is_first(&operation) { FIRST_DEPLOY_TRIES } else { 1 } {

@@ -19,6 +19,9 @@ impl Request {
                     .leaving(leave)
                     .shelving_all()
             }
+            Request::Remove(program) => {
+                Change::remove(program).leaving([(ALL_OTHERS.into(), UNWRITTEN.into())].into()).shelving_all()
+            }
             Request::Put { relation, row } => Change::Put { relation, row, for_s: None, based_on: None },
             Request::PutFile { relation, file } => {
                 Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }

@@ -16,6 +16,8 @@ pub struct Conditions {
     pub burst: f64,
     /// What a pole can send, and receive.
     pub pole_kbit_s: Option<f64>,
+    /// A longer packet, with its IP and UDP headers, vanishes with no ICMP.
+    pub mtu: Option<f64>,
 }
 
 impl Default for Conditions {
@@ -28,6 +30,7 @@ impl Default for Conditions {
             reorder: 0.0,
             burst: 1.0,
             pole_kbit_s: None,
+            mtu: None,
         }
     }
 }
@@ -45,6 +48,7 @@ pub struct ConditionsChange {
     pub burst: Option<f64>,
     #[serde(serialize_with = "as_finite")]
     pub pole_kbit_s: Option<f64>,
+    pub mtu: Option<f64>,
 }
 
 /// JSON has no infinity, and would turn a cap that is lifted into one that is left as it is.
@@ -62,6 +66,7 @@ impl Conditions {
         reorder: 0.0,
         burst: 1.0,
         pole_kbit_s: None,
+        mtu: None,
     };
     /// The benchmark's poor LTE.
     pub const HARSH: Conditions = Conditions {
@@ -82,6 +87,7 @@ impl Conditions {
             reorder: change.reorder.unwrap_or(self.reorder),
             burst: change.burst.unwrap_or(self.burst),
             pole_kbit_s: change.pole_kbit_s.or(self.pole_kbit_s).filter(|cap| cap.is_finite()),
+            mtu: change.mtu.or(self.mtu),
         }
     }
 
@@ -95,6 +101,7 @@ impl Conditions {
             reorder: self.reorder.max(other.reorder),
             burst: self.burst.max(other.burst),
             pole_kbit_s: self.pole_kbit_s.into_iter().chain(other.pole_kbit_s).reduce(f64::min),
+            mtu: self.mtu.into_iter().chain(other.mtu).reduce(f64::min),
         }
     }
 

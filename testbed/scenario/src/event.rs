@@ -128,10 +128,10 @@ impl Disk {
         [("keep", Disk::Keep), ("empty", Disk::Empty), ("old", Disk::Old), ("corrupt", Disk::Corrupt)];
 }
 
-/// What an operator asks of the keepers. It may well be refused.
 /// What the gateways' calendars read when the plant starts, in seconds since 1970: noon on 5 January 2027. Their zone is UTC.
 pub const CALENDAR_S: i64 = (20_823 * 24 + 12) * 3_600;
 
+/// What an operator asks of the keepers. It may well be refused.
 #[derive(Clone, Debug)]
 pub enum Request {
     Deploy {
@@ -139,6 +139,7 @@ pub enum Request {
         grid: Option<Grid>,
         leave: Leave,
     },
+    Remove(poletop_language::ProgramName),
     Put {
         relation: String,
         row: NamedRow,
@@ -165,6 +166,7 @@ impl Request {
     pub fn verb(&self) -> &'static str {
         match self {
             Request::Deploy { .. } => "deploy",
+            Request::Remove(_) => "remove",
             Request::Put { .. } | Request::PutFile { .. } => "put",
             Request::Schedule { .. } => "schedule",
             Request::Delete { .. } => "delete",
@@ -178,6 +180,7 @@ impl fmt::Display for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Request::Deploy { program, .. } => f.write_str(&program.name),
+            Request::Remove(program) => program.fmt(f),
             Request::Overriding(it) => it.fmt(f),
             Request::PutFile { relation, file } | Request::Schedule { relation, file } => {
                 write!(f, "{relation}, {} rows", file.row_count())

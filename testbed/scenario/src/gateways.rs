@@ -11,6 +11,10 @@ pub struct GatewayLinks {
     pub is_wired: bool,
     /// All the links of a gateway lose packets together.
     pub has_one_radio: bool,
+    /// Each is behind a NAT, which lets a controller in only for this long after the last packet that the gateway sent it.
+    pub nat: Option<Duration>,
+    /// As in a gateway's configuration.
+    pub keepalive: Option<Duration>,
     /// A share of the gateways, and how their links differ from the scenario's `device_links`.
     pub weak: Option<(f64, ConditionsChange)>,
     /// While a gateway is dark, all that it sends or is sent is lost.

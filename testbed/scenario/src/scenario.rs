@@ -1,5 +1,6 @@
 //! A scenario, with every file that it names already read.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ pub const START_LIMIT: Duration = Duration::from_secs(20);
 pub struct Scenario {
     pub grid: Grid,
     pub program: ProgramText,
+    /// Other programs, which are deployed after the first and before second 0.
+    pub beside: Vec<ProgramText>,
     /// From second 0.
     pub length: Duration,
     pub seed: u64,
@@ -33,6 +36,8 @@ pub struct Scenario {
     pub device_links: Conditions,
     pub gateways: GatewayLinks,
     pub devices: Devices,
+    /// By the equipment's name for an input: how often its meters report, whatever [`Devices::measure_every`] says.
+    pub meters: BTreeMap<String, Duration>,
     /// The share of a core that each board has. In simulation only.
     pub board_cores: f64,
     // Off by default, since no real controller does this. The fault search turns it on, as should any test of bands.
@@ -129,6 +134,7 @@ impl Scenario {
         Scenario {
             grid,
             program,
+            beside: Vec::new(),
             length,
             seed: 0,
             sun: 0.0,
@@ -139,6 +145,7 @@ impl Scenario {
             device_links: Conditions::default(),
             gateways: GatewayLinks::default(),
             devices: Devices::default(),
+            meters: BTreeMap::new(),
             board_cores: 1.0,
             wrong_bands: None,
             drift_ppm: 0.0,
@@ -175,9 +182,17 @@ impl Scenario {
         })
     }
 
-    /// The first program and grid, then those of each `deploy`. A deploy that names no grid has the one before it.
+    /// What starts a run. Each is sent once the one before has been answered.
+    pub fn first_deploys(&self) -> Vec<Request> {
+        let deploy =
+            |program: &ProgramText, grid| Request::Deploy { program: program.clone(), grid, leave: Default::default() };
+        let others = self.beside.iter().map(|program| deploy(program, None));
+        [deploy(&self.program, Some(self.grid.clone()))].into_iter().chain(others).collect()
+    }
+
+    /// The first programs and grid, then those of each `deploy`. A deploy that names no grid has the one before it.
     pub fn deployments(&self) -> Vec<(&ProgramText, &Grid)> {
-        let mut all = vec![(&self.program, &self.grid)];
+        let mut all = Vec::from_iter([&self.program].into_iter().chain(&self.beside).map(|it| (it, &self.grid)));
         for event in &self.events {
             if let Happening::Operator(Request::Deploy { program, grid, .. }) = &event.happening {
                 all.push((program, grid.as_ref().unwrap_or(all[all.len() - 1].1)));

@@ -162,6 +162,7 @@ fn the_conditions_of_gateways_are_read_and_written_again() {
         dark: spells([60, 10, 30]),
         stalls: spells([600, 1, 2]),
         until: Some(Duration::from_secs(9)),
+        ..Default::default()
     };
     for scenario in [read, read_again] {
         assert_eq!((scenario.gateways, scenario.devices.measure_every), (expected, Duration::from_secs(1)));

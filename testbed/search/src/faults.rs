@@ -144,5 +144,6 @@ pub fn bad_links(draws: &mut Draws) -> Fault {
         reorder: Some(draws.pick(&[0.0, 0.5])),
         burst: Some(draws.pick(&[1.0, 8.0])),
         pole_kbit_s: draws.pick(&[None, None, Some(20.0)]),
+        mtu: None,
     })
 }

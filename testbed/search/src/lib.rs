@@ -17,6 +17,8 @@ mod schedules;
 mod shrink;
 mod steady;
 mod subject;
+mod teams;
+mod times;
 mod trial;
 
 use std::ops::Range;

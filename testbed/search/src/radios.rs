@@ -21,6 +21,7 @@ const HARSH: ConditionsChange = ConditionsChange {
     reorder: None,
     burst: Some(3.0),
     pole_kbit_s: None,
+    mtu: None,
 };
 
 /// Call it before the lull is added, so that every spell has ended by then.
@@ -43,6 +44,7 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws
         dark: draws.percent(50).then(|| spells(&[(20, 500, 3_000), (100, 3_000, 10_000)], draws)),
         stalls: draws.percent(50).then(|| spells(&[(4, 300, 1_000), (30, 300, 1_000), (30, 1_000, 3_000)], draws)),
         until: Some(scenario.length),
+        ..Default::default()
     };
     if draws.percent(20) {
         scenario.devices.measure_every = Duration::from_millis(draws.pick(&[400, 1_000]));

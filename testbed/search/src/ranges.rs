@@ -35,6 +35,28 @@ pub const FIRST_STEADY_WITH_RARE_FAULTS: u64 = 140_000_000;
 /// These have outputs that test timers or number their commands.
 pub const WITH_COMMANDS: std::ops::Range<u64> = 90_000_000..100_000_000;
 
+/// These declare leases, paces and ages. Some of them have overrides or commands too.
+pub const WITH_TIMES: std::ops::Range<u64> = 200_000_000..210_000_000;
+
+/// These run several programs side by side. Some of them have overrides too.
+pub const WITH_PROGRAMS: std::ops::Range<u64> = 300_000_000..310_000_000;
+/// In these of them, each program declares its own times.
+const WITH_PROGRAMS_AND_TIMES: std::ops::Range<u64> = 305_000_000..310_000_000;
+
+pub fn has_times(seed: u64) -> bool {
+    WITH_TIMES.contains(&seed) || WITH_PROGRAMS_AND_TIMES.contains(&seed)
+}
+
+pub fn has_overrides(seed: u64) -> bool {
+    WITH_OVERRIDES.contains(&seed)
+        || WITH_TIMES.contains(&seed) && seed % 10 == 5
+        || WITH_PROGRAMS.contains(&seed) && seed.is_multiple_of(5)
+}
+
+pub fn has_commands(seed: u64) -> bool {
+    WITH_COMMANDS.contains(&seed) || WITH_TIMES.contains(&seed) && seed % 7 < 2
+}
+
 pub fn is_in_the_field(seed: u64) -> bool {
     seed >= FIRST_IN_THE_FIELD
 }

@@ -1,12 +1,13 @@
 //! Whether the keepers were right to refuse a request.
 //!
 //! A random program of the second edition is known to be valid only with the first facts. A later fact may, for example,
-//! put a fail-safe outside its output's range. That is the one reason to refuse, and the reference decides it.
+//! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
+//! hold an output which a deploy declares `hold`. Where programs come and go, a request may also be about one that is not there.
 
-use poletop_language::{Model, check};
+use poletop_language::{Model, Program, Role, Stop};
 use poletop_record::{Answer, Operation, Record, Replay, Saved};
 use poletop_reference::Reference;
-use poletop_scenario::{Happening, Request, Scenario};
+use poletop_scenario::{Happening, Overriding, Request, Scenario};
 
 /// Whether the request would have made some revision invalid that may have been in force while it was being judged.
 pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bool {
@@ -23,10 +24,19 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
     (fewest..=most).any(|saved| {
         let mut replay = Replay::default();
         history[..saved].iter().for_each(|(_, earlier)| _ = replay.apply(earlier));
-        replay.apply(request).is_some_and(|saved| match request {
-            Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
-            _ => is_invalid_with_its_facts(saved),
-        })
+        let is_about_nothing = match request {
+            Request::Remove(name) => replay.programs().all(|program| program.name != *name),
+            Request::Put { relation, .. } | Request::Delete { relation, .. } => {
+                let declares = |program: &Program| program.relation_named(relation).is_some();
+                !replay.programs().any(declares) && crate::teams::is_a_fact_of_some_edition(relation, scenario)
+            }
+            _ => false,
+        };
+        is_about_nothing
+            || replay.apply(request).is_some_and(|saved| match request {
+                Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
+                _ => is_invalid_with_its_facts(saved) || escapes_a_stop(saved, record, refused),
+            })
     })
 }
 
@@ -38,12 +48,20 @@ fn requests_of(scenario: &Scenario) -> Vec<Request> {
         Happening::Operator(request) if !matches!(request, Request::Overriding(_)) => Some(request.clone()),
         _ => None,
     });
-    let (program, grid) = (scenario.program.clone(), Some(scenario.grid.clone()));
-    std::iter::once(Request::Deploy { program, grid, leave: Default::default() }).chain(later).collect()
+    scenario.first_deploys().into_iter().chain(later).collect()
 }
 
-fn is_invalid_with_its_facts(Saved { program, grid }: &Saved) -> bool {
-    check(&program.name, &program.text).is_ok_and(|program| {
-        !Model::bind(&program, grid).is_ok_and(|model| Reference::prepare(&program, &model).is_ok())
+fn is_invalid_with_its_facts(saved: &Saved) -> bool {
+    saved.checked().iter().any(|program| {
+        !Model::bind(program, &saved.grid).is_ok_and(|model| Reference::prepare(program, &model).is_ok())
     })
+}
+
+fn escapes_a_stop(saved: &Saved, record: &Record, refused: &Operation) -> bool {
+    let relations = |saved: &Saved| saved.checked().into_iter().flat_map(|it| it.relations);
+    let mut overrides = record.run.overrides.iter().filter(|it| it.operation.sent <= refused.answered);
+    let stopped = record.revisions.values().flat_map(relations).filter(|it| matches!(it.stop, Stop::At(_)));
+    let stopped = Vec::from_iter(stopped.map(|it| it.name));
+    overrides.any(|it| matches!(&it.asked, Overriding::Override(terms) if terms.is_a_stop()))
+        && relations(saved).any(|it| it.role == Role::Hold && stopped.contains(&it.name))
 }

@@ -59,7 +59,7 @@ fn thaw(scenario: &mut Scenario) {
 }
 
 /// Whether the program lacks the schedule, or the grid one of the file's devices.
-pub fn does_not_fit(file: &Sheet, Saved { program, grid }: &Saved) -> bool {
+pub fn does_not_fit(file: &Sheet, Saved { program, grid, .. }: &Saved) -> bool {
     let known = cells(grid, file.header().next().unwrap_or_default(), ["id"]).concat();
     !program.text.contains(NAME) || (0..file.row_count()).any(|row| !known.contains(&file.cell(row, 0)))
 }

@@ -5,7 +5,7 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Scenario, Who
 use crate::Trial;
 
 /// Each takes away one of the hardships that last for a whole trial, and says whether it was there.
-const RELIEFS: [fn(&mut Scenario) -> bool; 14] = [
+const RELIEFS: [fn(&mut Scenario) -> bool; 15] = [
     |scenario| scenario.wrong_bands.take().is_some(),
     |scenario| reset(&mut scenario.new_addresses, false),
     |scenario| reset(&mut scenario.clocks_stop_in_pauses, false),
@@ -15,6 +15,7 @@ const RELIEFS: [fn(&mut Scenario) -> bool; 14] = [
     |scenario| reset(&mut scenario.devices, Devices::default()),
     |scenario| reset(&mut scenario.drift_ppm, 0.0),
     |scenario| reset(&mut scenario.devices.measure_every, Devices::POLL),
+    |scenario| reset(&mut scenario.meters, Default::default()),
     |scenario| reset(&mut scenario.gateways.is_wired, false),
     |scenario| reset(&mut scenario.gateways.has_one_radio, false),
     |scenario| scenario.gateways.weak.take().is_some(),

@@ -7,6 +7,8 @@ use poletop_scenario::{PlantEvent, ProgramText, Quantity, Request, Roster, cells
 
 use crate::draws::Draws;
 use crate::remodel;
+use crate::teams::Teams;
+use crate::times::Times;
 
 pub struct Subject {
     /// The model that was last deployed.
@@ -16,6 +18,10 @@ pub struct Subject {
     removed: Vec<Vec<String>>,
     editions: u32,
     pub is_second_edition: bool,
+    /// With none, its programs declare no lease, pace or age.
+    pub times: Option<Times>,
+    /// With none, there is only `main`.
+    teams: Option<Teams>,
 }
 
 enum Kind {
@@ -39,6 +45,9 @@ enum Example {
     Pulses,
 }
 
+/// These set `limit`, and agree on all else.
+const LIMITING: [Example; 3] = [Example::Curtail, Example::Thermal, Example::Backstop];
+
 impl Subject {
     pub fn random(draws: &mut Draws) -> Subject {
         let shape = Shape::small(draws.seed());
@@ -49,6 +58,8 @@ impl Subject {
             removed: Vec::new(),
             editions: 0,
             is_second_edition: false,
+            times: None,
+            teams: None,
         }
     }
 
@@ -64,7 +75,15 @@ impl Subject {
         let grid = poletop_lakeshore::generate(size, draws.seed()).expect("these sizes can be built");
         let example =
             draws.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
-        Subject { grid, kind: Kind::Example(example), removed: Vec::new(), editions: 0, is_second_edition: false }
+        Subject {
+            grid,
+            kind: Kind::Example(example),
+            removed: Vec::new(),
+            editions: 0,
+            is_second_edition: false,
+            times: None,
+            teams: None,
+        }
     }
 
     /// May turn to programs that have lanes, states, timers, ranges or sweeps.
@@ -99,12 +118,29 @@ impl Subject {
         }
     }
 
+    /// Turns to several programs. If the first `must_limit` every inverter, no removal drops an output.
+    pub fn share(&mut self, must_limit: bool, draws: &mut Draws) {
+        self.teams = Some(Teams::new(draws));
+        match &mut self.kind {
+            Kind::Example(example) if must_limit => *example = Example::Curtail,
+            _ => {}
+        }
+    }
+
     /// Another each time.
     pub fn program(&mut self, draws: &mut Draws) -> ProgramText {
         self.editions += 1;
-        let text = match &self.kind {
-            Kind::Random(world, write) => deployable(write(world, draws.seed())),
-            Kind::Example(example) => example.edition(self.editions),
+        let text = match (&self.kind, &mut self.teams) {
+            (Kind::Random(world, write), None) => deployable(write(world, draws.seed())),
+            (Kind::Random(world, _), Some(teams)) => teams.random(world, draws),
+            (Kind::Example(example), None) => example.edition(self.editions),
+            (Kind::Example(example), Some(teams)) => {
+                teams.example(example.edition(self.editions), LIMITING.map(|it| it.edition(self.editions)), draws)
+            }
+        };
+        let text = match &mut self.times {
+            Some(times) => times.declare(text, draws),
+            None => text,
         };
         ProgramText { name: format!("edition-{}.rules", self.editions), text }
     }
@@ -155,6 +191,9 @@ impl Subject {
 
     /// `program` is the one that was last deployed.
     pub fn request(&mut self, program: &ProgramText, draws: &mut Draws) -> Request {
+        if let Some(teams) = self.teams.as_ref().filter(|_| draws.percent(15)) {
+            return teams.removal(draws);
+        }
         match draws.0.u32(..10) {
             0..2 => {
                 Request::Deploy { program: program.clone(), grid: Some(self.remodel(draws)), leave: Default::default() }
@@ -165,16 +204,21 @@ impl Subject {
     }
 
     fn fact(&self, draws: &mut Draws) -> Option<Request> {
-        let (relation, key, value) = match &self.kind {
+        let example = match &self.kind {
             Kind::Random(world, _) => {
                 let change = world.fact_change(draws.seed());
                 return Some(fact_request(change.put, change.relation, change.row));
             }
-            Kind::Example(Example::Curtail) if draws.percent(50) => ("exempt", Some("inverter"), None),
-            Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", draws.pick(&["1.02", "1.04"])))),
-            Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", draws.pick(&["2", "15", "60"])))),
-            Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", draws.pick(&["10", "50", "500"])))),
-            Kind::Example(Example::Probe | Example::Jumps | Example::Steps | Example::Pulses) => return None,
+            Kind::Example(_) if self.teams.is_some() => draws.pick(&LIMITING),
+            Kind::Example(example) => *example,
+        };
+        let (relation, key, value) = match example {
+            _ if self.teams.is_some() && draws.percent(40) => ("spared", Some("inverter"), None),
+            Example::Curtail if draws.percent(50) => ("exempt", Some("inverter"), None),
+            Example::Curtail => ("ceiling", Some("feeder"), Some(("pu", draws.pick(&["1.02", "1.04"])))),
+            Example::Thermal => ("rating", Some("bus"), Some(("kw", draws.pick(&["2", "15", "60"])))),
+            Example::Backstop => ("cap", None, Some(("kw", draws.pick(&["10", "50", "500"])))),
+            Example::Probe | Example::Jumps | Example::Steps | Example::Pulses => return None,
         };
         // Only the first few, so that the same row is put and deleted again, and none is on an inverter added later.
         let key =

@@ -7,10 +7,11 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::ranges::{
-    STEADY, WITH_OVERRIDES, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_long_absences, is_frantic, is_in_the_field,
-    spares_nothing,
+    STEADY, WITH_PROGRAMS, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_commands, has_long_absences, has_overrides,
+    has_times, is_frantic, is_in_the_field, spares_nothing,
 };
 use crate::subject::Subject;
+use crate::times::{Times, longer_to_converge};
 use crate::{absences, field, overrides};
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
@@ -55,11 +56,17 @@ impl Trial {
         if spares_nothing(seed) {
             subject.widen(draws);
         }
-        if crate::ranges::WITH_COMMANDS.contains(&seed) {
+        if has_commands(seed) {
             subject.command();
         }
+        subject.times = has_times(seed).then(|| Times::new(draws));
+        if WITH_PROGRAMS.contains(&seed) {
+            subject.share(temper == Temper::Gentle, draws);
+        }
         let program = subject.program(draws);
+        let others = if WITH_PROGRAMS.contains(&seed) { draws.0.u32(..3) } else { 0 };
         let mut scenario = Scenario {
+            beside: (0..others).map(|_| subject.program(draws)).collect(),
             seed,
             sun: draws.pick(&[0.3, 1.0]),
             readings: subject.readings(draws),
@@ -94,6 +101,9 @@ impl Trial {
             (0..count).for_each(|_| field::add_fault(moment(&scenario, draws), &mut scenario, draws));
         }
         crate::radios::set_conditions(&mut scenario, temper, draws);
+        if let Some(times) = &subject.times {
+            times.stretch(&mut scenario, draws);
+        }
         add_lull(&mut scenario);
         // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
         match (temper, seed % 10) {
@@ -106,7 +116,7 @@ impl Trial {
             absences::add(&mut scenario, &mut subject, &faults, draws);
             add_lull(&mut scenario);
         }
-        if temper == Temper::Rough && WITH_OVERRIDES.contains(&seed) {
+        if temper == Temper::Rough && has_overrides(seed) {
             overrides::add(&mut scenario, &mut subject, &faults, draws);
         }
         if temper == Temper::Rough && WITH_SCHEDULES.contains(&seed) {
@@ -118,8 +128,17 @@ impl Trial {
                 draws,
             );
         }
+        if let Some(times) = &subject.times {
+            times.slow_the_meters(&mut scenario);
+        }
         crate::attachments::declare(&mut scenario, draws);
-        Trial { scenario, temper, may_be_refused: subject.is_second_edition || WITH_SCHEDULES.contains(&seed) }
+        Trial {
+            scenario,
+            temper,
+            may_be_refused: subject.is_second_edition
+                || WITH_PROGRAMS.contains(&seed)
+                || WITH_SCHEDULES.contains(&seed),
+        }
     }
 }
 
@@ -232,4 +251,7 @@ pub fn add_lull(scenario: &mut Scenario) {
     let healed = ends.fold(scenario.length, Duration::max) + Duration::from_millis(250);
     scenario.add(healed, Happening::Plant(PlantEvent::Freeze { lasting: None }));
     scenario.length = healed + LULL;
+    if has_times(scenario.seed) {
+        scenario.length += longer_to_converge(scenario);
+    }
 }

@@ -184,7 +184,7 @@ impl Call {
         for &row in others {
             let (board, around) = world.seat(row);
             if board.is_up() {
-                board.tell_keeper(WAY_THERE, KeeperInput::Submit(Ticket(0), stop.clone()), around);
+                board.tell_keeper(WAY_THERE, KeeperInput::Submit(Ticket(0), stop.clone().into()), around);
             }
         }
     }
@@ -197,7 +197,7 @@ impl Call {
         self.ticket = board.is_up().then_some((ticket, board.me));
         self.next_attempt = around.agenda.now + if board.is_up() { ATTEMPT } else { BETWEEN_ATTEMPTS };
         let input = match &self.change {
-            Some((_, request)) => KeeperInput::Submit(ticket, request.clone()),
+            Some((_, request)) => KeeperInput::Submit(ticket, request.clone().into()),
             None => KeeperInput::Read(ticket),
         };
         if board.is_up() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
-use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
+use poletop_scenario::{Action, Group, Network, START_LIMIT, Scenario, Timeline};
 use poletop_setup::Membership;
 use rayon::prelude::*;
 
@@ -65,10 +65,16 @@ impl Story<'_> {
     }
 
     fn start_up(&mut self) -> anyhow::Result<()> {
-        let Scenario { program, grid, .. } = self.scenario;
-        let deploy = Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() };
+        let mut deploys = self.scenario.first_deploys().into_iter();
         let is_large = self.world.rows().len() > MOST_IN_A_REAL_RUN;
-        self.operator.send(Time(0), deploy, if is_large { LARGE_DEPLOY_PATIENCE } else { PATIENCE });
+        let patience = if is_large { LARGE_DEPLOY_PATIENCE } else { PATIENCE };
+        self.operator.send(Time(0), deploys.next().expect("a scenario has a program"), patience);
+        for deploy in deploys {
+            while !self.operator.is_idle() {
+                self.step(Time(u64::MAX));
+            }
+            self.operator.send(self.world.now(), deploy, patience);
+        }
         let mut controlled = None;
         loop {
             self.run_until_controlled(self.world.now() + START_LIMIT)?;
@@ -94,9 +100,18 @@ impl Story<'_> {
                 anyhow::bail!("the keepers refused the program:\n{reason}");
             }
             let is_controlled = self.world.plants().all(|plant| plant.all_controlled());
-            self.record.run.all_controlled = is_controlled && self.operator.is_idle();
+            self.record.run.all_controlled = is_controlled && self.operator.is_idle() && self.have_all_joined();
         }
         Ok(())
+    }
+
+    /// The plant cannot tell whose setpoints it has, so programs beside the first are given the time that a change is promised.
+    fn have_all_joined(&self) -> bool {
+        self.operator
+            .operations
+            .iter()
+            .skip(1)
+            .all(|deploy| deploy.answered + Duration::from_secs(5) <= self.world.now())
     }
 
     /// How many devices have had a computed setpoint. `None` while the first deploy is unanswered.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use poletop_language::{Number, Role};
 use poletop_record::{GRACE, Sample, Series, Spans, Time};
-use poletop_verify::{Binding, MAX_AGE, SURELY_FRESH};
+use poletop_verify::{Binding, SURELY_FRESH};
 
 const MICROSECOND: Duration = Duration::from_micros(1);
 
@@ -66,7 +66,7 @@ impl<'a> Input<'a> {
         match self.out.iter().find(|&(from, until)| from <= now && now < until) {
             None => self.in_service(now),
             Some((_, until)) if now >= until - GRACE => self.in_service(now).doubted(),
-            Some((from, _)) if now < from + MAX_AGE => self.in_service(from).doubted(),
+            Some((from, _)) if now < from + self.binding.age.lease => self.in_service(from).doubted(),
             Some(_) => Known::Missing,
         }
     }
@@ -81,17 +81,23 @@ impl<'a> Input<'a> {
         let Some(sample) = early.or_else(|| self.series.latest(now)) else { return Known::Missing };
         let age = if self.source == Source::Gateway { Duration::ZERO } else { now - sample.at };
         match self.binding.values(&sample) {
-            Some(values) if age <= SURELY_FRESH => Known::Sure(values),
-            Some(values) if age < MAX_AGE => Known::Perhaps(values),
+            Some(values) if age <= SURELY_FRESH || age <= self.surely_fresh(&sample) => Known::Sure(values),
+            Some(values) if age < self.binding.age.fresh => Known::Perhaps(values),
             _ => Known::Missing,
         }
+    }
+
+    fn surely_fresh(&self, sample: &Sample) -> Duration {
+        self.binding.age.surely_fresh(self.series, sample.at)
     }
 
     /// Each time in this span at which [`Input::at`] may change, in no order.
     pub fn turns(&self, from: Time, until: Time) -> Vec<Time> {
         let mut turns = Vec::from_iter(self.ideal.iter().map(|&(at, _)| at));
-        turns.extend(self.out.iter().flat_map(|(start, end)| [start, start + MAX_AGE, end - GRACE, end]));
-        let ageing = |last: &Sample| [last.at + SURELY_FRESH + MICROSECOND, last.at + MAX_AGE];
+        turns
+            .extend(self.out.iter().flat_map(|(start, end)| [start, start + self.binding.age.lease, end - GRACE, end]));
+        let ageing =
+            |last: &Sample| [last.at + self.surely_fresh(last) + MICROSECOND, last.at + self.binding.age.fresh];
         let mut last = self.series.latest(from);
         for sample in self.series.since(from).take_while(|sample| sample.at <= until + SURELY_FRESH) {
             let aged = last.iter().flat_map(ageing).filter(|&at| at <= sample.at);

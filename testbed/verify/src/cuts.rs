@@ -14,6 +14,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::ages::Ages;
 use crate::overrides::Overrides;
 use crate::starts::{Answer, Chosen, Part, Reading, Serving, Start};
 
@@ -24,6 +25,7 @@ pub struct Cuts<'a> {
     pub record: &'a Record,
     pub starts: Vec<Start<'a>>,
     pub overrides: Overrides<'a>,
+    pub ages: Ages,
     by_boot: FxHashMap<(NodeId, u64), usize>,
     /// These may not have written down the last that they did.
     killed: FxHashSet<NodeId>,
@@ -41,7 +43,10 @@ pub struct Origin {
 pub struct Summary {
     /// When the oldest and the newest readings were taken, if there are any.
     pub taken: Option<(Time, Time)>,
-    /// The least and the greatest plan that any node ran. They are the same unless the cut is mixed.
+    /// When the first of them becomes older than its program allows.
+    pub good_until: Time,
+    /// The least and the greatest plan that any node ran, but for those whose shares the plan above computes alike. They are the same
+    /// unless the cut is mixed.
     pub plans: [(Revision, PlanName); 2],
 }
 
@@ -57,9 +62,12 @@ pub struct Layer {
 /// A [`Summary`] of a choice, with the times kept apart by lane.
 #[derive(Clone)]
 pub struct Lanes {
-    taken: SmallVec<[Option<(Time, Time)>; 1]>,
+    taken: SmallVec<[Times; 1]>,
     plans: [(Revision, PlanName); 2],
 }
+
+/// The `taken` and the `good_until` of a [`Summary`].
+type Times = (Option<(Time, Time)>, Time);
 
 /// Why a cut is not known.
 #[derive(Clone)]
@@ -81,8 +89,13 @@ fn widest<T: Ord + Copy>(one: [T; 2], other: [T; 2]) -> [T; 2] {
 }
 
 impl Summary {
+    fn of_no_readings(plans: [(Revision, PlanName); 2]) -> Summary {
+        Summary { taken: None, good_until: Time::NEVER, plans }
+    }
+
     fn with(self, other: Summary) -> Summary {
-        Summary { taken: spanning(self.taken, other.taken), plans: widest(self.plans, other.plans) }
+        let good_until = self.good_until.min(other.good_until);
+        Summary { taken: spanning(self.taken, other.taken), good_until, plans: widest(self.plans, other.plans) }
     }
 
     pub fn is_mixed(&self) -> bool {
@@ -91,24 +104,28 @@ impl Summary {
 }
 
 impl Lanes {
-    fn add(&mut self, lane: usize, taken: Option<(Time, Time)>) {
-        self.taken.resize(self.taken.len().max(lane + 1), None);
-        self.taken[lane] = spanning(self.taken[lane], taken);
+    fn add(&mut self, lane: usize, (taken, good_until): Times) {
+        self.taken.resize(self.taken.len().max(lane + 1), (None, Time::NEVER));
+        self.taken[lane] = (spanning(self.taken[lane].0, taken), self.taken[lane].1.min(good_until));
     }
 
     fn within(&self, lanes: &RangeInclusive<Lane>) -> Summary {
         let wanted = (0..).zip(&self.taken).filter(|(lane, _)| lanes.contains(lane));
-        Summary { taken: wanted.map(|(_, taken)| *taken).fold(None, spanning), plans: self.plans }
+        let summaries = wanted.map(|(_, &(taken, good_until))| Summary { taken, good_until, plans: self.plans });
+        summaries.fold(Summary::of_no_readings(self.plans), Summary::with)
     }
 }
 
 impl<'a> Cuts<'a> {
     pub fn new(record: &'a Record) -> Self {
         let traces = Vec::from_iter(record.all_traces());
+        let judged = crate::claims::programs(record).pop_first().unwrap_or_default();
         let names = record.run.roster.0.iter().map(|member| (NodeId::of(&member.name), member.name.as_str()));
         let names: FxHashMap<_, _> = names.collect();
-        let read =
-            |traces: &&'a poletop_record::Traces| Start::read(record, traces, names.get(&traces.controller).copied());
+        let ages = Ages::new(record);
+        let read = |traces: &&'a poletop_record::Traces| {
+            Start::read(record, (&judged, &ages), traces, names.get(&traces.controller).copied())
+        };
         let mut starts: Vec<Start> = traces.par_iter().map(read).collect();
         // So that the sample of cuts does not depend on the order in which traces were collected.
         starts.sort_by_key(|start| (start.node, start.boot));
@@ -118,6 +135,7 @@ impl<'a> Cuts<'a> {
             record,
             starts,
             overrides: Overrides::new(record),
+            ages,
             by_boot,
             killed: kills.map(|kill| NodeId::of(&kill.controller)).collect(),
         }
@@ -132,7 +150,7 @@ impl<'a> Cuts<'a> {
     pub fn origin<'s>(&self, duty: &Part, serving: &'s Serving) -> &'s Result<Origin, Gap> {
         serving.origin.get_or_init(|| {
             let Origin { cut, summary } = self.climb(serving.answer, DEEPEST)?;
-            Ok(Origin { cut, summary: summary.with(Summary { taken: None, plans: [(duty.revision, duty.plan); 2] }) })
+            Ok(Origin { cut, summary: summary.with(Summary::of_no_readings([(duty.revision, duty.plan); 2])) })
         })
     }
 
@@ -192,13 +210,24 @@ impl<'a> Cuts<'a> {
             let lanes = confirm(part, &readings).and_then(|own| {
                 children.iter().try_fold(own, |mut all, &child| {
                     let below = self.lanes(child, deeper(depth_left)?)?;
-                    below.taken.iter().enumerate().for_each(|(lane, taken)| all.add(lane, *taken));
-                    Ok(Lanes { plans: widest(all.plans, below.plans), ..all })
+                    let (start, choice) = self.find(child, |start| &start.choices)?;
+                    for (lane, &(taken, good_until)) in below.taken.iter().enumerate() {
+                        all.add(lane, (taken, self.good_under(part.revision, start.maker_of(choice), good_until)));
+                    }
+                    let is_alike = below.plans[0] == below.plans[1] && part.takes_from(start.maker_of(choice));
+                    Ok(Lanes { plans: if is_alike { all.plans } else { widest(all.plans, below.plans) }, ..all })
                 })
             });
             choice.lanes.get_or_init(|| Box::new(lanes));
         }
         choice.lanes.get().expect("it has just been worked out").as_ref().as_ref().map_err(Gap::clone)
+    }
+
+    /// Readings that a gateway sent under one revision may be used under another, whose program then says how old they may be.
+    fn good_under(&self, revision: Revision, maker: &Part, good_until: Time) -> Time {
+        let ages = maker.inputs.iter().zip(&maker.fresh).filter(|_| revision != maker.revision);
+        let each = ages.map(|((input, _), &own)| good_until + self.ages.fresh(revision, &input.name) - own);
+        each.min().filter(|_| good_until != Time::NEVER).unwrap_or(good_until)
     }
 
     fn find<'s, T>(
@@ -219,12 +248,12 @@ impl<'a> Cuts<'a> {
 fn confirm(part: &Part, readings: &[Reading]) -> Result<Lanes, Gap> {
     let mut lanes = Lanes { taken: SmallVec::new(), plans: [(part.revision, part.plan); 2] };
     for Reading { input, at, own } in readings {
-        let (input, series) = &part.inputs[*input];
+        let ((input, series), fresh) = (&part.inputs[*input], part.fresh[*input]);
         if own.is_none() && series.and_then(|series| series.taken_at(*at)).is_none() {
             let (name, device) = (&input.name, &input.device);
             return Err(falsely(format_args!("a gateway sent a {name} reading that {device} did not take at {at}")));
         }
-        lanes.add(input.lane.into(), Some((*at, *at)));
+        lanes.add(input.lane.into(), (Some((*at, *at)), *at + fresh));
     }
     Ok(lanes)
 }

@@ -3,7 +3,9 @@
 //! The plant's record is the truth. Traces are claims: they say which cut was behind a setpoint, and count
 //! only once the cut's readings are found in the plant's record and the reference gives that setpoint on them.
 
+mod ages;
 mod checks;
+mod claims;
 mod cuts;
 mod grants;
 mod history;
@@ -23,13 +25,14 @@ use poletop_plan::Revision;
 use poletop_record::{Record, Time};
 use rayon::prelude::*;
 
-pub use checks::MAX_AGE;
+pub use ages::{Age, SURELY_FRESH};
 use checks::bystanders::Bystanders;
-pub use checks::convergence::{SURELY_FRESH, saved_as};
+pub use checks::convergence::saved_as;
 use checks::in_force::Changes;
 pub use checks::in_force::InForce;
 use checks::reversal::Reversals;
 use checks::{commands, convergence, duplicate, failsafe, lost_save, mixed_revision, order, phantom, probe, stale};
+use claims::Claims;
 use cuts::Cuts;
 use grants::Grants;
 use history::History;
@@ -44,18 +47,54 @@ pub fn verify(record: &Record) -> Verdict {
 }
 
 pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
-    let cuts = Cuts::new(record);
-    let mut tallies = check_devices(record, &cuts, effort).merged(commands::check(&cuts));
+    let overrides = overrides::Overrides::new(record);
+    let mut tallies = match claims::merged_from(record) {
+        None => check_a_program(record, effort),
+        Some(_) => check_several(record, &overrides, effort),
+    };
     lost_save::check(record, &mut tallies.lost_save);
-    checks::overrides::check(record, &cuts.overrides, &mut tallies.overrides);
+    checks::overrides::check(record, &overrides, &mut tallies.overrides);
     checks::schedules::check(record, &mut tallies.schedules);
-    tallies = tallies.merged(check_against_reference(record, &cuts, effort));
     Verdict::new(record, tallies)
+}
+
+fn check_a_program(record: &Record, effort: Effort) -> Tallies {
+    let cuts = Cuts::new(record);
+    let tallies = check_devices(record, &cuts, effort).merged(commands::check(&cuts));
+    tallies.merged(check_against_reference(record, &cuts, effort))
+}
+
+/// Each is judged by its claims. With no traces, only the order of writes can be.
+fn check_several(record: &Record, overrides: &overrides::Overrides, effort: Effort) -> Tallies {
+    let mut tallies = Tallies::default();
+    History::all(record).for_each(|history| order::check(&history, &mut tallies.order));
+    if record.plant.traces.is_empty() {
+        tallies.convergence.unchecked = History::all(record).count() as u64;
+        return tallies;
+    }
+    let (claims, mut alone) = (Claims::read(record), record.clone());
+    for program in claims::programs(record) {
+        claims.narrow(&mut alone, record, &program);
+        tallies = tallies.merged(check_a_program(&alone, effort).of(&program, &alone));
+    }
+    tallies.merged(checks::merging::check(record, &claims, overrides))
 }
 
 /// How long each acknowledged change took to be in force at each output and state that it concerned and could reach.
 /// These are the cases of the check `in_force`. A run with no traces shows only its writes.
 pub fn times_in_force(record: &Record) -> Vec<InForce> {
+    if claims::merged_from(record).is_none() {
+        return times_of_a_program(record);
+    }
+    let (claims, mut alone) = (Claims::read(record), record.clone());
+    let of_one = |program| {
+        claims.narrow(&mut alone, record, &program);
+        times_of_a_program(&alone)
+    };
+    claims::programs(record).into_iter().flat_map(of_one).collect()
+}
+
+fn times_of_a_program(record: &Record) -> Vec<InForce> {
     let cuts = Cuts::new(record);
     let changes = Changes::new(&cuts);
     let note = |revision: &revisions::Prepared| {
@@ -73,8 +112,7 @@ pub fn overrides_at(record: &Record, at: Time, revision: Revision) -> Vec<poleto
 
 /// All that can be told of each device's writes without running the program. Nothing here is sampled.
 fn check_devices(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
-    let (grants, probe, reversals) =
-        (Grants::new(cuts), probe::Probe::new(record, &cuts.overrides), Reversals::new(cuts, effort));
+    let (grants, probe, reversals) = (Grants::new(cuts), probe::Probe::new(cuts), Reversals::new(cuts, effort));
     let sure = checks::repeats::Sure::new(record);
     let histories: Vec<History> = History::all(record).collect();
     let check = |history: &History| {
@@ -99,7 +137,7 @@ fn check_devices(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let (lulls, changes) = (convergence::Lulls::new(cuts), Changes::new(cuts));
     let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(cuts));
-    let bystanders = Bystanders::new(record, revisions::affordable_runs(record, effort));
+    let bystanders = Bystanders::new(cuts, revisions::affordable_runs(record, effort));
     let needed = |revision| lulls.may_come_under(revision) || bystanders.needs(revision);
     let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {
         let mut tallies = Tallies::default();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use poletop_language::belonging::Belonging;
-use poletop_language::{Gateways, Number, Role};
+use poletop_language::{Gateways, Grid, Model, Number, Program, Role};
 use poletop_plan::Revision;
 use poletop_record::{Answer, FaultKind, Operation, OverrideRequest, Record, Saved, Time, Write};
 use poletop_scenario::{Override, Overriding, cells};
@@ -133,6 +133,12 @@ impl Imposed<'_> {
             && (self.terms.is_a_stop() || self.members.values().any(|members| members.contains_key(device)))
     }
 
+    /// Whether a named program has ever claimed it among these rows. It stays in the plan when it loses its last claim.
+    pub fn had_a_claim(&self, record: &Record, device: &str) -> bool {
+        let merged = crate::claims::merged_from(record).into_iter().flat_map(|from| record.revisions.range(from..));
+        merged.filter_map(|(_, saved)| members(saved, &self.terms)).any(|it| it.gateways.contains_key(device))
+    }
+
     fn must_cover(&self, device: &str, revision: Revision, at: Time) -> bool {
         self.members.range(..=revision).next_back().is_some_and(|(_, members)| members.contains_key(device))
             || self.confirmed_by(device).is_some_and(|confirmed| confirmed <= at)
@@ -211,13 +217,13 @@ fn lifted(record: &Record, imposing: &Operation, terms: &Override) -> Span {
     (earliest, if is_saved(imposing) { latest } else { Time::NEVER })
 }
 
-/// Under the last deploy that had been acknowledged when it was sent, and all later ones. With a topology, any change counts as one.
+/// Under the last deploy that had been acknowledged when it was sent, and all later ones. With a topology or a named program, any change counts as one.
 ///
 /// A stop also covers a device whose output a deploy has dropped, for as long as it stays at the gateway that left it with a value.
 fn members_by_deploy(record: &Record, sent: Time, terms: &Override) -> BTreeMap<Revision, BTreeMap<String, String>> {
-    let programs = record.revisions.values().map(|saved| &saved.program).dedup_by(|a, b| a.text == b.text);
-    let mut programs = programs.filter_map(|it| poletop_language::check(&it.name, &it.text).ok());
-    let can_switch = programs.any(|program| program.topology.is_some());
+    let mut programs =
+        record.revisions.values().dedup_by(|a, b| a.programs().eq(b.programs())).flat_map(Saved::checked);
+    let can_switch = programs.any(|program| program.topology.is_some() || !program.name.is_main());
     let deploys = record.operator.iter().filter(|it| it.verb == "deploy" || can_switch);
     let earlier = deploys.clone().filter(|it| it.answered < sent && it.answer != Answer::Unknown);
     let first = earlier.filter_map(|it| saved_as(record, it)).max();
@@ -246,23 +252,33 @@ impl Members {
     }
 }
 
-/// `None` if the program has no such output.
-fn members(Saved { program, grid }: &Saved, terms: &Override) -> Option<Members> {
-    let program = poletop_language::check(&program.name, &program.text).ok()?;
-    let output = Some(&program.relations[program.relation_named(&terms.output)?]).filter(|it| it.has_setpoints())?;
-    let Some(table) = output.device_table().filter(|_| output.role != Role::Hold) else {
+/// `None` if no program has such an output.
+fn members(saved: &Saved, terms: &Override) -> Option<Members> {
+    saved.checked().iter().filter_map(|program| claimed_members(program, &saved.grid, terms)).reduce(|mut all, more| {
+        all.gateways.extend(more.gateways);
+        all
+    })
+}
+
+fn claimed_members(program: &Program, grid: &Grid, terms: &Override) -> Option<Members> {
+    let output = program.output(&terms.output)?;
+    let Some(table) = program.table_of(output).filter(|_| output.role != Role::Hold) else {
         return Some(Members::default());
     };
-    let table = &*program.relations[table].name;
     let topology;
-    let ids = if terms.is_a_stop() {
+    let mut ids = if terms.is_a_stop() {
         cells(grid, table, ["id"]).concat()
     } else {
-        topology = poletop_reference::topology(&program, grid).ok()?;
-        let mut belonging = Belonging::of(&program, grid, &topology);
+        topology = poletop_reference::topology(program, grid).ok()?;
+        let mut belonging = Belonging::of(program, grid, &topology);
         let rows = terms.on.iter().filter_map(|row| belonging.rows_of(row)).flatten();
         rows.filter(|row| row.0 == table).map(|(_, id)| id).collect()
     };
+    if !program.name.is_main() {
+        let model = Model::bind(program, grid).ok()?;
+        let reference = poletop_reference::Reference::prepare(program, &model).ok()?;
+        ids.retain(|id| reference.failsafe(&output.name, id).is_some());
+    }
     let gateways = Gateways::of(grid);
     let gateways = ids.into_iter().map(|id| (id.to_owned(), gateways.name(table, id))).collect();
     Some(Members { table: table.to_owned(), gateways })

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use poletop_language::{Diagnostics, Kind, Model, Number, Readings};
+use poletop_language::{Diagnostics, Kind, Model, Number, Readings, Relation};
 use poletop_plan::Revision;
 use poletop_record::{Record, Sample, Saved, Series, Time};
 use poletop_reference::Reference;
 use rayon::prelude::*;
 
-use crate::checks::MAX_AGE;
+use crate::ages::Age;
 use crate::starts::{Part, Reading};
 use crate::tally::{Finding, Tallies};
 
@@ -35,6 +36,8 @@ pub struct Prepared<'a> {
     pub runs: usize,
     /// The program's inputs.
     pub inputs: Vec<Binding<'a>>,
+    /// By state or `hold` output: see [`Program::longest_wait_for_reports`](poletop_language::Program::longest_wait_for_reports).
+    pub(crate) waits_for_reports: BTreeMap<&'a str, Duration>,
 }
 
 impl Prepared<'_> {
@@ -56,7 +59,7 @@ impl Prepared<'_> {
         let mut readings = Readings::default();
         for input in &self.inputs {
             for (device, series) in &input.devices {
-                if let Some(sample) = series.latest(at).filter(|sample| at - sample.at < MAX_AGE) {
+                if let Some(sample) = series.latest(at).filter(|sample| at - sample.at < input.age.fresh) {
                     input.add(&mut readings, device, &sample);
                 }
             }
@@ -70,6 +73,7 @@ pub struct Binding<'a> {
     pub name: &'a str,
     pub is_optional: bool,
     pub is_a_state: bool,
+    pub age: Age,
     /// Where the plant has each of the program's value columns. `None` if it lacks one, and so never reports.
     columns: Option<Vec<usize>>,
     pub devices: Vec<(&'a Arc<str>, &'a Series)>,
@@ -159,9 +163,15 @@ pub fn prepare<T>(
             name: &input.name,
             is_optional: input.kind == Kind::Input { optional: true },
             is_a_state: input.is_state(),
+            age: Age::of(&program, input),
             columns,
             devices,
         })
     });
-    Ok(judge(&Prepared { revision, inputs: inputs.collect(), reference, runs: runs.max(1) }))
+    let wait = |(id, it): (usize, &'_ Relation)| {
+        program.longest_wait_for_reports(if it.is_state() { program.commands_of(id)? } else { id })
+    };
+    let waits_for_reports =
+        program.relations.iter().enumerate().filter_map(|it| Some((&*it.1.name, wait(it)?))).collect();
+    Ok(judge(&Prepared { revision, inputs: inputs.collect(), waits_for_reports, reference, runs: runs.max(1) }))
 }

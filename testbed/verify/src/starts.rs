@@ -2,14 +2,16 @@
 
 use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
+use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, ProgramName, Revision, SharesName};
 use poletop_protocol::report::is_clock;
 use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::ages::Ages;
 use crate::cuts::{Gap, Known, Lanes, Origin};
 
 pub struct Start<'a> {
@@ -29,8 +31,21 @@ pub struct Part<'a> {
     pub revision: Revision,
     /// Each with the plant's record of it.
     pub inputs: Vec<(Input, Option<&'a Series>)>,
+    /// What its revision's program allows the readings of each input, and its setpoints.
+    pub fresh: Vec<Duration>,
+    pub lease: Duration,
     pub outputs: Vec<Output>,
     pub servings: Vec<Serving>,
+    /// The names of what its frames have, and of what it takes from below.
+    sends: Vec<SharesName>,
+    takes: FxHashSet<SharesName>,
+}
+
+impl Part<'_> {
+    /// Whether its plan computes that part's shares just as that one's own does.
+    pub fn takes_from(&self, below: &Part) -> bool {
+        below.sends.iter().any(|name| self.takes.contains(name))
+    }
 }
 
 /// One answer that a gateway obeyed.
@@ -46,6 +61,18 @@ pub struct Serving {
     /// Each output's index in the duty, ascending, with its version and command.
     pub outputs: Arc<[(u32, u64, Command)]>,
     pub origin: Known<Origin>,
+}
+
+impl Serving {
+    /// When the lease of this duty's program began for it. That is no later than when it was obeyed.
+    pub fn dated(&self, duty: &Part) -> Time {
+        self.expires - duty.lease
+    }
+
+    /// Whether it was to last for longer than that lease.
+    pub fn outlasts(&self, duty: &Part) -> bool {
+        self.dated(duty) > self.at
+    }
 }
 
 /// A large run has a hundred million, so what one rests on stays encoded until it is [opened](Start::open).
@@ -86,7 +113,7 @@ impl Answer {
 }
 
 /// The plant has already put its gateways' times on its own clock.
-fn time(instant: Instant) -> Time {
+pub fn time(instant: Instant) -> Time {
     Time(instant.0.try_into().unwrap_or(0))
 }
 
@@ -99,6 +126,10 @@ impl<'a> Start<'a> {
         input.is_scheduled
             || is_clock(&input.name)
             || parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
+    }
+
+    pub fn maker_of(&self, choice: &Choice) -> &Part<'a> {
+        &self.parts[choice.part as usize]
     }
 
     pub fn open(&self, choice: &Choice) -> Chosen<'_, 'a> {
@@ -119,23 +150,49 @@ impl<'a> Start<'a> {
     }
 
     /// Only controllers have a `name`. A trace of no known part is dropped, and whatever rests on it is then found false.
-    pub fn read(record: &'a Record, traces: &'a Traces, name: Option<&'a str>) -> Self {
+    pub fn read(
+        record: &'a Record,
+        (judged, ages): (&ProgramName, &Ages),
+        traces: &'a Traces,
+        name: Option<&'a str>,
+    ) -> Self {
+        let is_a_gateway = name.is_none();
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
         let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers, traces };
         let (mut numbers, mut served_at) = (FxHashMap::default(), traces.served_at.iter().copied());
         for (place, (offset, trace)) in traces.since(0).enumerate() {
             match trace {
-                Trace::Started { part, plan, revision, inputs, outputs } => {
+                // A record of one program's claims has the traces of all.
+                Trace::Started { program, .. } if is_a_gateway && program != *judged => {}
+                Trace::Started { part, plan, revision, inputs, outputs, .. } => {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
+                    let fresh = inputs.iter().map(|input| ages.fresh(revision, &input.name)).collect();
                     let inputs = inputs.into_iter().map(|input| (series(&input), input)).map(|(a, b)| (b, a)).collect();
                     numbers.insert(part, start.parts.len());
-                    start.parts.push(Part { node: start.node, plan, revision, inputs, outputs, servings: Vec::new() });
+                    let (node, lease, servings) = (start.node, ages.lease(revision), Vec::new());
+                    start.parts.push(Part {
+                        node,
+                        plan,
+                        revision,
+                        inputs,
+                        fresh,
+                        lease,
+                        outputs,
+                        servings,
+                        sends: Vec::new(),
+                        takes: FxHashSet::default(),
+                    });
+                }
+                Trace::Named { part, sends, takes } => {
+                    let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
+                    (part.sends, part.takes) = (sends, takes.into_iter().collect());
                 }
                 Trace::Read { part, choice, .. } | Trace::Chose { part, choice, .. } => {
                     let Some(&part) = numbers.get(&part) else { continue };
                     let (part, parts_before) = (part as u32, start.parts.len() as u32);
                     start.choices.insert(choice, Choice { part, parts_before, offset, lanes: OnceLock::new() });
                 }
+                Trace::Claimed { .. } => {}
                 Trace::Answered { answer, lane, parent } => drop(start.answers.insert(answer, Answer { lane, parent })),
                 Trace::Served { part, host, answer, expires, mut outputs } => {
                     let at = served_at.next().unwrap_or(time(expires));

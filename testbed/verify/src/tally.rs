@@ -1,8 +1,10 @@
 //! What each check has looked at and found.
 
-use poletop_record::Time;
+use poletop_language::ProgramName;
+use poletop_record::{Record, Time};
 
 use crate::history::History;
+use crate::verdict::tell_write;
 
 /// A broken system breaks the same promise a million times, and the first few tell the story.
 const EXAMPLES: usize = 3;
@@ -134,6 +136,22 @@ impl Tallies {
             schedules,
             bystanders,
         ]
+    }
+
+    /// They were found in the record of one program's claims.
+    pub fn of(mut self, program: &ProgramName, alone: &Record) -> Tallies {
+        for finding in self.each().into_iter().flat_map(|tally| tally.examples.iter_mut().chain(&mut tally.excused)) {
+            finding.what += &format!(", as `{program}` claimed it");
+            let claims = finding.subject.iter().flat_map(|it| History::of(alone, &it.0, &it.1).until(finding.at));
+            let claims = Vec::from_iter(claims);
+            let latest = Vec::from_iter(
+                claims[claims.len().saturating_sub(4)..]
+                    .iter()
+                    .map(|it| format!("claim at {}: {}", it.at, tell_write(alone, it))),
+            );
+            finding.evidence.extend(latest);
+        }
+        self
     }
 
     pub fn merged(mut self, mut other: Tallies) -> Tallies {

@@ -12,7 +12,8 @@ use poletop_plan::Revision;
 use poletop_record::{FaultKind, Record, Spans, Time};
 use rustc_hash::FxHashMap;
 
-use crate::checks::MAX_AGE;
+use crate::ages::Ages;
+use crate::checks::bystanders::LONGEST;
 use crate::checks::convergence::{WITHIN, as_tried, saved_as};
 use crate::reach::{Span, leaderless, on_hopeless_links, overlaps};
 
@@ -83,14 +84,14 @@ impl<'a> Troubles<'a> {
     }
 
     /// Each revision, from when it may have been in force anywhere until its last lease must have ended.
-    pub fn revisions(&self) -> Vec<(Revision, Span)> {
+    pub fn revisions(&self, ages: &Ages) -> Vec<(Revision, Span)> {
         let saves = self.record.operator.iter().filter_map(|it| Some((saved_as(self.record, it)?, it)));
         let saves = Vec::from_iter(saves.sorted_by_key(|&(revision, _)| revision));
         let spans = saves.iter().enumerate().map(|(place, &(revision, save))| {
             let replaced =
                 saves.get(place + 1).map(|(_, next)| until_led((next.sent, next.answered), &self.leaderless));
             let from = if place == 0 { Time(0) } else { save.sent };
-            (revision, (from, replaced.map_or(Time::NEVER, |(_, until)| from.max(until + MAX_AGE))))
+            (revision, (from, replaced.map_or(Time::NEVER, |(_, until)| from.max(until + ages.lease(revision)))))
         });
         spans.collect()
     }
@@ -99,7 +100,7 @@ impl<'a> Troubles<'a> {
 /// Until there has been a leader for [`WITHIN`] after its end, and for the 2 s that a spell is then allowed.
 fn until_led((from, mut until): Span, leaderless: &Spans) -> Span {
     for (start, end) in leaderless.iter() {
-        if start <= until + WITHIN + MAX_AGE {
+        if start <= until + WITHIN + LONGEST {
             until = until.max(end);
         }
     }

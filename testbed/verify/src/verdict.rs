@@ -116,7 +116,7 @@ fn latest(events: impl DoubleEndedIterator<Item = (Time, String)>) -> Vec<(Time,
     latest
 }
 
-fn tell_write(record: &Record, write: &Write) -> String {
+pub fn tell_write(record: &Record, write: &Write) -> String {
     let Write { revision, version, value, expires, .. } = write;
     let writer = record.run.roster.0.iter().find(|member| NodeId::of(&member.name) == write.controller);
     let writer = writer.map_or("its gateway", |member| &member.name);

@@ -36,6 +36,7 @@ pub enum Fault {
 impl Number {
     pub const ZERO: Number = Number(0);
     pub const ONE: Number = Number(SCALE);
+    pub const LARGEST: Number = Number(LIMIT - 1);
 
     pub fn from_millionths(millionths: i128) -> Result<Number, Fault> {
         i64::try_from(millionths).map_err(|_| Fault::OutOfRange).and_then(Number::try_from)

@@ -13,8 +13,8 @@ use crate::hash_tree::{Hash, HashTree};
 use crate::kept::Drops;
 use crate::manifest::{AttachedManifest, SealedManifest};
 use crate::{
-    Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, Revision, RevokedDigest,
-    SealedSlice, Shape, Signatures, SiteId, Slice, Timing, Word, deflate, earlier,
+    Circuit, Contact, Input, KeyId, Lane, Leaf, Memory, NodeId, Output, Part, PlanName, ProgramName, Revision,
+    RevokedDigest, SealedSlice, Shape, SharesName, Signatures, SiteId, Slice, Timing, TreeName, Word, deflate, earlier,
 };
 
 /// Of an assignment with no hosts and no devices, with its proof.
@@ -25,6 +25,8 @@ const COPIES: usize = 3;
 const FORMAT: [u8; 2] = [0, 5];
 /// What comes before one that is deflated, as those are that are longer than [`LONGEST_PLAIN`]. The seal is of what it inflates to.
 const DEFLATED: [u8; 2] = [0, 0];
+/// What comes before an [`Abridged`] one.
+const ABRIDGED: [u8; 2] = [0, 1];
 const LONGEST_PLAIN: usize = 10_000;
 /// None inflates to more than this many times [`Assignment::LONGEST`].
 const MOST_INFLATION: usize = 4;
@@ -40,6 +42,8 @@ pub struct Assignment {
     /// One for each part of the site that has devices behind this gateway.
     pub duties: Vec<Duty>,
     pub dropped: Vec<Dropped>,
+    /// As in the slice.
+    pub merges_claims: bool,
     /// Of the slice's. A gateway believes no revocation that a keeper has not sealed in this way.
     pub revocations: RevokedDigest,
     pub drops: Drops,
@@ -68,10 +72,15 @@ pub type DroppedByGateway = BTreeMap<Arc<str>, Vec<Dropped>>;
 /// A gateway's part of one scope: a leaf of the tree, with the rules that run there.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Duty {
+    pub program: ProgramName,
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
     pub timing: Timing,
+    /// These three are as in a [`Part`].
+    pub tree: TreeName,
+    pub lanes: u64,
+    pub shares: SharesName,
     /// The leaf's number in the tree.
     pub position: u32,
     /// How many edges it is from the root.
@@ -102,9 +111,13 @@ impl Part {
     /// That of one of its gateways.
     pub fn duty(&self, leaf: &Leaf) -> Duty {
         Duty {
+            program: self.program.clone(),
             plan: self.plan,
             revision: self.revision,
             timing: self.timing,
+            tree: self.tree,
+            lanes: self.lanes,
+            shares: leaf.shares,
             position: leaf.position,
             depth: self.depth.saturating_add(1),
             inputs: leaf.inputs.clone(),
@@ -125,6 +138,56 @@ pub struct SealedAssignment {
     slice: Hash,
     seal: Arc<[u8]>,
     manifest: Option<AttachedManifest>,
+}
+
+/// An assignment without what the gateway's last one has already. The gateway puts that back, and then checks the seal as ever.
+#[derive(Serialize, Deserialize)]
+struct Abridged {
+    /// The revision of that last one.
+    since: Revision,
+    rest: Assignment,
+    /// For each piece that may be left out, whether it is.
+    left_out: Vec<bool>,
+}
+
+impl Assignment {
+    /// Has `change` look at each large piece, beside the same piece of the `old` assignment.
+    fn each_piece(&mut self, old: &Assignment, change: &mut impl Abridging) {
+        change.visit(&mut self.hosts, &old.hosts);
+        change.visit(&mut self.dropped, &old.dropped);
+        for (place, duty) in self.duties.iter_mut().enumerate() {
+            let Some(old) = old.duties.iter().find(|it| it.tree == duty.tree).or(old.duties.get(place)) else {
+                continue;
+            };
+            change.visit(&mut duty.inputs, &old.inputs);
+            change.visit(&mut duty.outputs, &old.outputs);
+            change.visit(&mut duty.shape, &old.shape);
+            change.visit(&mut duty.constants, &old.constants);
+        }
+    }
+}
+
+trait Abridging {
+    fn visit<T: Clone + Default + PartialEq>(&mut self, new: &mut T, old: &T);
+}
+
+/// Leaves pieces out, and notes which.
+impl Abridging for Vec<bool> {
+    fn visit<T: Clone + Default + PartialEq>(&mut self, new: &mut T, old: &T) {
+        self.push(new == old);
+        if new == old {
+            *new = T::default();
+        }
+    }
+}
+
+/// Puts them back.
+impl Abridging for std::vec::IntoIter<bool> {
+    fn visit<T: Clone + Default + PartialEq>(&mut self, new: &mut T, old: &T) {
+        if self.next() == Some(true) {
+            new.clone_from(old);
+        }
+    }
 }
 
 impl Slice {
@@ -160,6 +223,7 @@ impl Slice {
             hosts: hosts.clone(),
             duties,
             dropped: self.dropped.get(name).cloned().unwrap_or_default(),
+            merges_claims: self.merges_claims,
             revocations,
             drops: self.drops.clone(),
         };
@@ -175,10 +239,7 @@ pub struct Assignments {
 
 impl Assignments {
     pub fn of(slice: &Slice) -> Assignments {
-        let encode = |it: Assignment| {
-            (NodeId::of(&it.gateway), postcard::to_stdvec(&(FORMAT, &it)).expect("an assignment always encodes"))
-        };
-        let encoded: Vec<_> = slice.assignments().into_iter().map(encode).collect();
+        let encoded: Vec<_> = slice.assignments().iter().map(|it| (NodeId::of(&it.gateway), encode(it))).collect();
         Assignments { tree: HashTree::over(encoded.iter().map(|(_, bytes)| leaf(bytes)).collect()), encoded }
     }
 
@@ -199,9 +260,7 @@ impl Assignments {
     pub fn excerpts(&self, sealed: &SealedSlice) -> impl Iterator<Item = (NodeId, SealedAssignment)> {
         let slice = sealed.hash_of_content();
         self.encoded.iter().enumerate().map(move |(place, (gateway, bytes))| {
-            let path = self.tree.path(place);
-            let bytes =
-                if bytes.len() > LONGEST_PLAIN { [&DEFLATED[..], &deflate(bytes)].concat() } else { bytes.clone() };
+            let (path, bytes) = (self.tree.path(place), packed(bytes));
             (
                 *gateway,
                 SealedAssignment { bytes, path, slice, seal: sealed.seal.clone(), manifest: sealed.manifest.clone() },
@@ -221,6 +280,27 @@ impl SealedAssignment {
     /// That which came with its slice. One that an earlier release sealed has none.
     pub fn manifest(&self) -> Option<SealedManifest> {
         Some(self.manifest.as_ref()?.detach(&self.seal))
+    }
+
+    /// For a gateway that has the `old` one. If a change has left its duties alone, little but the manifest and the seal remains.
+    pub fn abridged(self, old: &Assignment) -> SealedAssignment {
+        let Some(mut rest) = self.plain().and_then(|bytes| decode(&bytes)) else { return self };
+        let mut left_out = Vec::new();
+        rest.each_piece(old, &mut left_out);
+        let abridged = Abridged { since: old.revision, rest, left_out };
+        let bytes = packed(&postcard::to_stdvec(&(ABRIDGED, abridged)).expect("an assignment always encodes"));
+        SealedAssignment { bytes, ..self }
+    }
+
+    /// Makes it whole again. `None` if it was abridged for another assignment than the gateway's `own`.
+    pub fn restored(self, own: Option<&Assignment>) -> Option<SealedAssignment> {
+        let plain = self.plain().unwrap_or_default();
+        let Some(bytes) = plain.strip_prefix(&ABRIDGED) else { return Some(self) };
+        let Abridged { since, mut rest, left_out } = postcard::from_bytes(bytes).ok()?;
+        // Each duty may stand for one of the old, so that anyone could have it make a thousand copies of the largest.
+        let own = own.filter(|own| own.revision == since && rest.duties.len() <= 2 * own.duties.len() + 8)?;
+        rest.each_piece(own, &mut left_out.into_iter());
+        Some(SealedAssignment { bytes: packed(&encode(&rest)), ..self })
     }
 
     pub fn is_of_an_earlier_release(&self) -> bool {
@@ -244,6 +324,14 @@ impl SealedAssignment {
         let Some(deflated) = self.bytes.strip_prefix(&DEFLATED) else { return Some(Cow::Borrowed(&self.bytes)) };
         Memory::UNLIMITED.inflate(deflated, MOST_INFLATION * Assignment::LONGEST + LONGEST_PLAIN).ok().map(Cow::Owned)
     }
+}
+
+fn encode(assignment: &Assignment) -> Vec<u8> {
+    postcard::to_stdvec(&(FORMAT, assignment)).expect("an assignment always encodes")
+}
+
+fn packed(plain: &[u8]) -> Vec<u8> {
+    if plain.len() > LONGEST_PLAIN { [&DEFLATED[..], &deflate(plain)].concat() } else { plain.to_vec() }
 }
 
 fn decode(bytes: &[u8]) -> Option<Assignment> {

@@ -10,7 +10,7 @@ use poletop_number::{Bounds, Compare};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Formula, Lane, Limit, Rows};
+use crate::{Formula, Lane, Limit, Rows, Take};
 
 /// A number's millionths, or a text's rank among the texts of its scope.
 pub type Word = i64;
@@ -235,7 +235,7 @@ impl Template {
     pub fn formulas(&self) -> impl Iterator<Item = &Formula> {
         let tested = self.tests.iter().flat_map(|(left, _, right)| [left, right]);
         let of_mode = match &self.mode {
-            Mode::Plain => None,
+            Mode::Plain | Mode::Latch(_) => None,
             Mode::Collect { structural_key } => structural_key.as_ref(),
             Mode::LookUp { threshold, .. } => Some(threshold),
         };
@@ -264,6 +264,15 @@ pub enum Mode {
         /// For each column of the head.
         sources: Vec<Source>,
     },
+    /// A rule of an output that reads a state. If the output is marked, and this reads no mark, its row still tightens the output.
+    Latch(Take),
+}
+
+impl Mode {
+    /// Whether each binding gives one row.
+    pub fn is_plain(&self) -> bool {
+        matches!(self, Mode::Plain | Mode::Latch(_))
+    }
 }
 
 /// Where a rule that looks up running totals gets one column of its head.

@@ -31,6 +31,11 @@ impl Take {
     pub fn prefers(self, one: Number, other: Number) -> bool {
         if self == Take::Min { one < other } else { one > other }
     }
+
+    /// What a program claims where it abstains. Any other value is tighter, and no device is ever given this one.
+    pub fn abstention(self) -> Number {
+        if self == Take::Min { Number::LARGEST } else { Number::LARGEST.negated() }
+    }
 }
 
 /// When a `hold` output that is given the value of its last command has a new one.

@@ -22,6 +22,7 @@ pub mod overrides;
 mod packing;
 mod part;
 pub mod permit;
+mod remit;
 pub mod repeats;
 mod revocations;
 mod rows;
@@ -41,10 +42,13 @@ pub use frame::{Band, Interval, Rows};
 pub use keys::{Floor, Floors, KeyGeneration, KeyId};
 pub use limit::{ColumnLimit, Limit};
 pub use memory::{Memory, Unread, deflate};
-pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
+pub use names::{
+    Contact, DeviceName, NodeId, NotAProgramName, PlanName, ProgramName, Revision, SharesName, SiteId, TreeName,
+};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
+pub use remit::{Owned, Remit};
 pub use revocations::{AnyRevocation, OperatorRevocation, Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use shape::{Circuits, Shape};
 pub use slice::{Label, SealedSlice, Slice};
-pub use timing::Timing;
+pub use timing::{Timing, UnfitTiming};

@@ -1,10 +1,14 @@
 //! One site's share of one scope.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, Shape, SiteId, TimedAtom, Timing, Word};
+use crate::{
+    Circuit, DeviceName, OutputKind, PlanName, ProgramName, Revision, Shape, SharesName, SiteId, TimedAtom, Timing,
+    TreeName, Word,
+};
 
 /// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
 ///
@@ -24,12 +28,17 @@ const WORD_BYTES: usize = 64;
 /// A controller's node of a scope's tree. It reads and writes no device: it has only what rules send it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Part {
+    pub program: ProgramName,
     /// The same for all parts of the scope.
     pub plan: PlanName,
     /// The revision at which the scope's plan last changed. Writes carry it.
     pub revision: Revision,
     pub timing: Timing,
-    /// This node's number in the tree. With `plan` it names the channel to the parent.
+    pub tree: TreeName,
+    /// Two plans of one tree that have the same take each reading by the same way, so that their answers can be ordered.
+    pub lanes: u64,
+    pub shares: SharesName,
+    /// This node's number in the tree. With `tree` it names the channel to the parent.
     pub position: u32,
     /// How many edges it is from the root.
     pub depth: Lane,
@@ -53,6 +62,30 @@ impl Part {
         self.gateways.iter().flat_map(|leaf| leaf.outputs.iter())
     }
 
+    /// All that stays the same from one plan of a tree to the next.
+    pub fn shape(&self) -> (Part, Vec<(Arc<str>, u32)>) {
+        let bare = Part {
+            plan: PlanName::default(),
+            revision: Revision(0),
+            lanes: 0,
+            shares: SharesName::default(),
+            children: self.children.iter().map(|&it| Neighbour { shares: SharesName::default(), ..it }).collect(),
+            gateways: Vec::new(),
+            shapes: Vec::new(),
+            circuit: Arc::default(),
+            ..self.clone()
+        };
+        (bare, self.gateways.iter().map(|leaf| (leaf.name.clone(), leaf.position)).collect())
+    }
+
+    /// What it expects from the child or gateway at this place. The children come first.
+    pub fn shares_below(&self, place: usize) -> SharesName {
+        match place.checked_sub(self.children.len()) {
+            None => self.children[place].shares,
+            Some(gateway) => self.gateways[gateway].shares,
+        }
+    }
+
     /// About the most memory that waking it takes, before it has computed anything.
     pub fn bytes_to_run(&self) -> usize {
         self.circuit.bytes_to_run()
@@ -60,6 +93,12 @@ impl Part {
 }
 
 impl Circuit {
+    /// How many cells the pass up has. Its steps are the last of them.
+    pub fn cells_up(&self) -> usize {
+        let from_children: usize = self.children.iter().map(|child| child.up.len()).sum();
+        self.optional.len() + self.constants.len() + from_children + self.up.len()
+    }
+
     /// About the most memory that running it takes, before it has computed anything.
     pub fn bytes_to_run(&self) -> usize {
         let Circuit { constants, children, up, from_parent, down, .. } = self;
@@ -82,6 +121,8 @@ pub struct Neighbour {
     pub position: u32,
     /// For a child, how many gateways are below it. A frame that lacks the child lacks that many.
     pub gateways: u32,
+    /// For a child.
+    pub shares: SharesName,
 }
 
 /// A gateway's node of the tree. The gateway is sent it as a [`Duty`](crate::Duty).
@@ -96,6 +137,16 @@ pub struct Leaf {
     /// Its circuit is this one of [`Part::shapes`], with these constants.
     pub shape: u32,
     pub constants: Arc<[Word]>,
+    pub shares: SharesName,
+}
+
+impl SharesName {
+    /// That of a gateway's bare readings. The declarations of its states are in it, since they say what those rows mean.
+    pub fn of_readings(inputs: &[Input], outputs: &[Output]) -> SharesName {
+        let states = Vec::from_iter(outputs.iter().filter(|it| matches!(it.kind, OutputKind::State(_))));
+        let text = postcard::to_stdvec(&(inputs, states)).expect("a duty always encodes");
+        SharesName(crate::hash_tree::short(blake3::derive_key("poletop 1 readings", &text)))
+    }
 }
 
 /// One reading of one of a gateway's devices.
@@ -115,6 +166,9 @@ pub struct Input {
     pub is_timed: bool,
     /// Whether it is the present row of a schedule, whatever the equipment offers.
     pub is_scheduled: bool,
+    /// By how much its `fresh` exceeds the lease, in whole seconds. Its gateway dates a sample as new for this long, so another
+    /// plan may use that gateway's readings only if it has the same.
+    pub held_for: Duration,
 }
 
 impl Input {
@@ -125,9 +179,9 @@ impl Input {
 }
 
 /// Three flags share the lane's byte. That is full, so the name of a schedule has a mark before it. Any other name that the
-/// equipment has for it follows a mark too.
+/// equipment has for it follows a mark too. Last come the seconds of `held_for`.
 #[derive(Serialize, Deserialize)]
-struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
+struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8, u32);
 
 const TIMED: u8 = 1 << 7;
 const OPTIONAL: u8 = 1 << 5;
@@ -136,16 +190,16 @@ const KNOWN_AS: char = '=';
 
 impl From<Input> for StoredInput {
     fn from(input: Input) -> StoredInput {
-        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled } = input;
+        let Input { device, name, known_as, columns, lane, is_optional, is_timed, is_scheduled, held_for } = input;
         let name = known_as.map_or(name.clone(), |other| format!("{name}{KNOWN_AS}{other}").into());
         let flags = (TIMED * u8::from(is_timed)) | (OPTIONAL * u8::from(is_optional));
         let name = if is_scheduled { format!("{SCHEDULED}{name}").into() } else { name };
-        StoredInput(device, name, columns, lane | flags)
+        StoredInput(device, name, columns, lane | flags, held_for.as_secs() as u32)
     }
 }
 
 impl From<StoredInput> for Input {
-    fn from(StoredInput(device, name, columns, byte): StoredInput) -> Input {
+    fn from(StoredInput(device, name, columns, byte, held_s): StoredInput) -> Input {
         let (name, known_as) =
             name.split_once(KNOWN_AS).map_or((name.clone(), None), |(own, other)| (own.into(), Some(other.into())));
         Input {
@@ -157,6 +211,7 @@ impl From<StoredInput> for Input {
             lane: byte & !(TIMED | OPTIONAL),
             is_optional: byte & OPTIONAL != 0,
             is_timed: byte & TIMED != 0,
+            held_for: Duration::from_secs(held_s.into()),
         }
     }
 }
@@ -167,6 +222,9 @@ pub struct Output {
     pub device: DeviceName,
     pub name: Arc<str>,
     pub kind: OutputKind,
+    /// For a state or a `hold` output: whether it could depend on an input whose `fresh` is longer than the lease. Each jump or
+    /// command then waits for samples that were measured after the last, so that none acts twice.
+    pub awaits_reports: bool,
 }
 
 impl Output {

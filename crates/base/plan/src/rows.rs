@@ -45,7 +45,7 @@ impl Circuit {
 
     fn most_derived(&self, derivation: &Derivation, rows: &[u32]) -> u32 {
         match self.templates[derivation.template as usize].mode {
-            Mode::Plain => derivation.most_bindings(rows),
+            Mode::Plain | Mode::Latch(_) => derivation.most_bindings(rows),
             // A mark gives a row too.
             Mode::Collect { .. } => derivation.most_bindings(rows).max(1),
             // It takes one row of its last cell, however many there are.

@@ -37,6 +37,9 @@ pub struct Slice {
     pub parts: Vec<Arc<Part>>,
     /// A gateway that has any is of this site, even if it is in no part.
     pub dropped: DroppedByGateway,
+    /// Whether a named program has ever been deployed. Leased outputs then have the merge of their programs' claims, under the
+    /// slice's revision. That outlasts the program, since the plans that stay may be older than its last write.
+    pub merges_claims: bool,
     /// The hosts of each parent and child. Not in the parts, so that a new standby makes no new plan.
     pub neighbours: BTreeMap<SiteId, Vec<NodeId>>,
     /// Every site whose slice this site's home keeps, as a host or a depot.

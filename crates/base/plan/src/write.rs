@@ -1,11 +1,12 @@
 //! What a gateway tells equipment. The gateway and its drivers count time in different types, so that is a parameter.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceName, Revision};
+use crate::{DeviceName, Revision, Timing};
 
 /// A new value for one output of one device.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +34,8 @@ pub struct Write<Time> {
 pub struct Hold<Time> {
     /// Unless this is renewed, the device is left as it is from then on, whatever it has.
     pub asked_until: Time,
+    /// That is this long after the oldest reading behind it.
+    pub lease: Duration,
     /// The device may have had this command already, as from the gateway's last start. If it shows the value, it is
     /// not to be actuated again.
     pub may_be_in_force: bool,
@@ -75,6 +78,26 @@ pub enum Delivery {
 pub struct Lease<Time> {
     pub failsafe: Number,
     pub expires: Time,
+    /// No renewal puts that further off than this.
+    pub longest: Duration,
+    /// A long lease of the gateway's last start may still hold the same value. The write then only renews that.
+    pub may_be_in_force: bool,
+}
+
+/// Of a device that goes to its fail-safes by itself as their leases end, so that a lease can outlast its gateway.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OwnTimer {
+    /// `None` for all of them.
+    pub outputs: Option<Arc<[Arc<str>]>>,
+    /// It is never set for less than this.
+    pub shortest: Duration,
+}
+
+impl OwnTimer {
+    /// Whether it would end a lease of that output in time, if that has so long `left`.
+    pub fn ends(&self, output: &str, left: Duration) -> bool {
+        self.shortest <= left && self.outputs.as_ref().is_none_or(|all| all.iter().any(|it| **it == *output))
+    }
 }
 
 /// Where a written value came from.
@@ -89,18 +112,36 @@ pub enum Source {
     Lapse,
 }
 
+impl<Time> Lease<Time> {
+    /// Under the usual timing.
+    pub fn new(failsafe: Number, expires: Time) -> Lease<Time> {
+        Lease { failsafe, expires, longest: Timing::USUAL.lease(), may_be_in_force: false }
+    }
+}
+
 impl<Time: Copy + Ord> Write<Time> {
     /// The same write, with the end of its lease or of its hold changed, or put on another clock.
     pub fn map_expiry<Other>(self, change: impl Fn(Time) -> Other) -> Write<Other> {
         let Write { device, output, value, source, revision, version, host, lease, hold } = self;
-        let lease = lease.map(|Lease { failsafe, expires }| Lease { failsafe, expires: change(expires) });
-        let hold = hold.map(|Hold { asked_until, may_be_in_force, earlier, number }| Hold {
+        let lease = lease.map(|Lease { failsafe, expires, longest, may_be_in_force }| Lease {
+            failsafe,
+            expires: change(expires),
+            longest,
+            may_be_in_force,
+        });
+        let hold = hold.map(|Hold { asked_until, lease, may_be_in_force, earlier, number }| Hold {
             asked_until: change(asked_until),
+            lease,
             may_be_in_force,
             earlier,
             number,
         });
         Write { device, output, value, source, revision, version, host, lease, hold }
+    }
+
+    /// Whether it is no actuation, if the device has its value already.
+    pub fn may_be_in_force(&self) -> bool {
+        self.lease.is_some_and(|lease| lease.may_be_in_force) || self.hold.is_some_and(|hold| hold.may_be_in_force)
     }
 
     /// Moves the end of its lease or of its hold.

@@ -1,12 +1,16 @@
-//! What a certificate says of its holder. In the subject, CN is the name, OU the role and L the area.
+//! What a certificate says of its holder. In the subject, CN is the name, OU the role, L the area and O the remit.
 
 use std::fmt;
 
+use poletop_plan::Remit;
 use rcgen::{DistinguishedName, DnType};
 use rustls::pki_types::CertificateDer;
 use x509_parser::prelude::{AttributeTypeAndValue, FromDer, X509Certificate};
 
 use crate::Error;
+
+/// It comes before the role of a key that has a remit. A release that knows of no remits then takes it for no role at all.
+const LIMITED: &str = "limited ";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Identity {
@@ -14,6 +18,8 @@ pub struct Identity {
     pub role: Role,
     /// The substation area whose devices a controller may reach. Only controllers have one.
     pub area: Option<String>,
+    /// All that an operator may change, if that is not all that the role allows.
+    pub remit: Option<Remit>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,15 +81,20 @@ impl Role {
 
 impl Identity {
     pub fn controller(name: &str, role: Role, area: &str) -> Identity {
-        Identity { name: name.to_owned(), role, area: Some(area.to_owned()) }
+        Identity { name: name.to_owned(), role, area: Some(area.to_owned()), remit: None }
     }
 
     pub fn gateway(name: &str) -> Identity {
-        Identity { name: name.to_owned(), role: Role::Gateway, area: None }
+        Identity { name: name.to_owned(), role: Role::Gateway, area: None, remit: None }
     }
 
     pub fn operator(name: &str, access: Access) -> Identity {
-        Identity { name: name.to_owned(), role: Role::Operator(access), area: None }
+        Identity { name: name.to_owned(), role: Role::Operator(access), area: None, remit: None }
+    }
+
+    /// Whether it is an operator who has this role or a higher one, over the whole cluster.
+    pub fn has_in_full(&self, needed: Access) -> bool {
+        self.role.access() >= Some(needed) && self.remit.is_none()
     }
 
     /// Who is at the other end of a connection, from rustls's `peer_certificates()`. The handshake has checked them.
@@ -98,9 +109,15 @@ impl Identity {
         let read = || {
             let (_, certificate) = X509Certificate::from_der(certificate).ok()?;
             let subject = certificate.subject();
+            let word = first(subject.iter_organizational_unit())?;
+            let (word, remit) = match word.strip_prefix(LIMITED) {
+                Some(word) => (word, Some(first(subject.iter_organization())?.parse().ok()?)),
+                None => (word, None),
+            };
             Some(Identity {
                 name: first(subject.iter_common_name())?.to_owned(),
-                role: Role::from_word(first(subject.iter_organizational_unit())?)?,
+                role: Role::from_word(word)?,
+                remit,
                 area: first(subject.iter_locality()).map(str::to_owned),
             })
         };
@@ -110,7 +127,11 @@ impl Identity {
     pub(crate) fn subject(&self) -> DistinguishedName {
         let mut subject = DistinguishedName::new();
         subject.push(DnType::CommonName, &self.name);
-        subject.push(DnType::OrganizationalUnitName, self.role.word());
+        let limited = if self.remit.is_some() { LIMITED } else { "" };
+        subject.push(DnType::OrganizationalUnitName, format!("{limited}{}", self.role.word()));
+        if let Some(remit) = &self.remit {
+            subject.push(DnType::OrganizationName, remit.to_string());
+        }
         if let Some(area) = &self.area {
             subject.push(DnType::LocalityName, area);
         }
@@ -120,6 +141,7 @@ impl Identity {
 
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} ({})", self.name, self.role.word())
+        let limits = self.remit.as_ref().map(|remit| format!(", limited to {remit}")).unwrap_or_default();
+        write!(f, "{} ({}{limits})", self.name, self.role.word())
     }
 }

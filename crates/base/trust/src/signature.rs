@@ -50,10 +50,10 @@ pub fn key_behind(signature: &[u8]) -> Option<KeyId> {
 }
 
 impl Trust {
-    /// The name of the operator with the role `administer` who signed this statement of a change, if one did.
+    /// The name of the operator with the role `administer` and no remit who signed this statement of a change, if one did.
     pub fn administrator_who_signed(&self, statement: &str, signature: &[u8]) -> Option<String> {
         let signer = self.signer(Purpose::Change, statement.as_bytes(), signature).ok()?;
-        (signer.role == Role::Operator(Access::Administer)).then_some(signer.name)
+        signer.has_in_full(Access::Administer).then_some(signer.name)
     }
 
     /// Who signed. Whether they had the right to is the caller's question.

@@ -25,6 +25,17 @@ fn handshake(client: ClientConfig, server: ServerConfig) -> Result<[Identity; 2]
 }
 
 #[test]
+fn a_limited_administrator_keeps_the_limits_and_signs_no_revocation() {
+    let (authority, full) = (Authority::generate().unwrap(), Identity::operator("vpp", Access::Administer));
+    let limited = Identity { remit: Some("program:market,fact:dispatch".parse().unwrap()), ..full.clone() };
+    for (identity, counts) in [(full, true), (limited, false)] {
+        let signature = authority.issue(&identity).unwrap().sign(Purpose::Change, b"revoke");
+        assert_eq!(authority.trust().signer(Purpose::Change, b"revoke", &signature).unwrap(), identity);
+        assert_eq!(authority.trust().administrator_who_signed("revoke", &signature).is_some(), counts);
+    }
+}
+
+#[test]
 fn each_end_learns_who_the_other_is() {
     let authority = Authority::generate().unwrap();
     let pole = controller(&authority, "pôle 7, \"east\"", Role::Pole);

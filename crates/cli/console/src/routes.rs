@@ -60,6 +60,8 @@ struct Login {
 struct Operator {
     name: String,
     role: &'static str,
+    /// What the key is limited to, as in `program:market,fact:dispatch`.
+    remit: Option<String>,
     demo: bool,
 }
 
@@ -130,7 +132,8 @@ async fn log_out(State(desk): Shared, session: Session) -> Json<()> {
 
 async fn operator(State(desk): Shared, _: Session) -> Json<Operator> {
     let identity = desk.client.identity();
-    Json(Operator { name: identity.name.clone(), role: identity.role.word(), demo: desk.demo.is_some() })
+    let remit = identity.remit.as_ref().map(ToString::to_string);
+    Json(Operator { name: identity.name.clone(), role: identity.role.word(), remit, demo: desk.demo.is_some() })
 }
 
 /// Roles are for the keepers to enforce, as with any command.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use poletop_operator::{Client, default_profile, printable};
+use poletop_plan::{Owned, ProgramName};
 use poletop_trust::Profile;
 use serde::Serialize;
 
@@ -72,6 +73,13 @@ pub fn place_for_a_runs_profile() -> anyhow::Result<PathBuf> {
 impl Cluster {
     pub fn client(&self) -> anyhow::Result<Client> {
         self.reach.client()
+    }
+
+    /// The one program that the operator's key is limited to, if it is so.
+    pub fn own_program(&self) -> Option<ProgramName> {
+        let profile = self.reach.profile().ok()?;
+        let names = Vec::from_iter(profile.credentials.identity().remit.as_ref()?.names(Owned::Program));
+        if let [only] = names[..] { only.parse().ok() } else { None }
     }
 
     /// Says whether anyone is still reading.

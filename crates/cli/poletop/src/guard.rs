@@ -124,10 +124,10 @@ pub fn ask() -> bool {
 /// Nothing for a first deploy, or for one that the keepers are about to refuse in their own words.
 fn lines(preview: &Preview) -> Vec<String> {
     if preview.replaces.is_none() || preview.refusal.is_some() {
-        return Vec::new();
+        return preview.summary.clone();
     }
     let mut lines = preview.diff.iter().map(|line| line.replace('\t', "    ")).collect::<Vec<_>>();
-    if lines.is_empty() {
+    if lines.is_empty() && preview.removed.is_empty() {
         lines.push("The program's text stays the same.".to_owned());
     }
     if !preview.grid_files.is_empty() {

@@ -25,7 +25,7 @@ pub fn of(record: &Record) -> Hosts {
 }
 
 /// A feeder's parts are those that read or drive its buses and inverters, and all above them.
-fn of_feeders(Saved { program, grid }: &Saved, names: &BTreeMap<NodeId, &str>) -> Option<FeederHosts> {
+fn of_feeders(Saved { program, grid, .. }: &Saved, names: &BTreeMap<NodeId, &str>) -> Option<FeederHosts> {
     let plan = compile(&poletop_language::check(&program.name, &program.text).ok()?, grid, &Options::default()).ok()?;
     let parts = plan.slices.iter().flat_map(|slice| slice.parts.iter().map(|part| (&**part, &slice.label.hosts)));
     let parts: BTreeMap<_, _> = parts.map(|placed| ((placed.0.plan, placed.0.position), placed)).collect();
@@ -64,7 +64,7 @@ mod tests {
             Scenario::load("../../../examples/scenarios/sunrise.toml".as_ref()).unwrap();
         let roster = Roster::of(&grid);
         let names = roster.0.iter().map(|member| (NodeId::of(&member.name), member.name.as_str())).collect();
-        let feeders = of_feeders(&Saved { program, grid: grid.clone() }, &names).unwrap();
+        let feeders = of_feeders(&Saved::alone(program, grid.clone()), &names).unwrap();
         assert_eq!(feeders.len(), 4);
         let owners = [("bus", ["feeder", "controller"]), ("feeder", ["id", "controller"])];
         let [buses, heads] = owners.map(|(table, columns)| poletop_scenario::cells(&grid, table, columns));

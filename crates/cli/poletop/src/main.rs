@@ -14,6 +14,7 @@ mod grid_folder;
 mod guard;
 mod hosts;
 mod plot;
+mod programs;
 mod reaching;
 mod saving;
 mod scenario_file;

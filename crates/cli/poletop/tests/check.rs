@@ -53,3 +53,21 @@ fn a_missing_file_is_named() {
     assert_eq!(output.status.code(), Some(1));
     assert!(output.stderr.starts_with(b"error: cannot read nowhere.rules"));
 }
+
+#[test]
+fn several_programs_are_checked_explained_tested_and_evaluated_together() {
+    let run = |verb: &str, options: &[&str]| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_poletop"));
+        command.current_dir("../../../examples/teams").args([verb, "voltage.rules", "thermal.rules", "market.rules"]);
+        let output = command.args(options).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    run("check", &["--grid", "../grids/village"]);
+    assert!(run("explain", &["--grid", "../grids/village"]).contains("// thermal.rules on 12 controllers"));
+    run("test", &["--tests", "teams.tests.toml"]);
+    let readings = tempfile::tempdir().unwrap();
+    fs::write(readings.path().join("voltage.csv"), "bus,pu\nf1b0,1.05\n").unwrap();
+    let setpoints = run("eval", &["--grid", "../grids/village", "--readings", readings.path().to_str().unwrap()]);
+    assert!(setpoints.contains("f1i1"), "{setpoints}");
+}

@@ -10,7 +10,7 @@ use poletop_plan::{DeviceName, Dropped, DroppedByGateway, NodeId, Output, Output
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use crate::planner::{PlannedScope, Scopes};
+use crate::planner::{AllScopes, PlannedScope};
 use crate::site_list::{Site, SiteList};
 
 /// An output that an earlier program set, and that an operator chose to leave unwritten.
@@ -20,7 +20,7 @@ pub struct DroppedOutput {
     /// That of its devices.
     pub table: String,
     pub columns: Vec<String>,
-    /// The deploy that dropped it.
+    /// The last change that dropped it anywhere.
     pub since: Revision,
     /// As it was declared.
     pub stop: Stop,
@@ -34,6 +34,8 @@ pub struct LeftDevice {
     pub site: SiteId,
     /// As it was declared. An override may keep the device from it.
     pub failsafe: Number,
+    /// The change that dropped it here.
+    pub since: Revision,
 }
 
 impl DroppedOutput {
@@ -49,6 +51,7 @@ impl DroppedOutput {
 pub struct Leftovers {
     by_site: BTreeMap<Site, DroppedByGateway>,
     outputs: Vec<(String, Revision)>,
+    may_be_claimed: bool,
     sheets: Vec<Option<Arc<Sheet>>>,
     site_list: Arc<SiteList>,
 }
@@ -56,9 +59,11 @@ pub struct Leftovers {
 /// All that decides where they are.
 pub struct Placing<'a> {
     pub outputs: Vec<&'a DroppedOutput>,
+    /// Whether a named program sets any of them, if only at some devices.
+    pub may_be_claimed: bool,
     pub grid: &'a Grid,
     pub site_list: &'a Arc<SiteList>,
-    pub scopes: &'a Scopes,
+    pub scopes: &'a AllScopes,
 }
 
 impl Leftovers {
@@ -78,11 +83,18 @@ impl Leftovers {
             addresses(&sheets) == addresses(&self.sheets)
                 && Arc::ptr_eq(placing.site_list, &self.site_list)
                 && seats(gone) == seats(come)
+                && (gone.len() + come.len() == 0 || !(placing.may_be_claimed || self.may_be_claimed))
         };
         if outputs == self.outputs && (outputs.is_empty() || is_unmoved()) {
             return BTreeSet::new();
         }
-        let now = Leftovers { by_site: placing.place(), outputs, sheets, site_list: placing.site_list.clone() };
+        let now = Leftovers {
+            by_site: placing.place(),
+            outputs,
+            may_be_claimed: placing.may_be_claimed,
+            sheets,
+            site_list: placing.site_list.clone(),
+        };
         let before = std::mem::replace(self, now).by_site;
         let sites = before.keys().chain(self.by_site.keys());
         sites.filter(|site| before.get(site) != self.by_site.get(site)).copied().collect()
@@ -101,21 +113,31 @@ impl Placing<'_> {
         let Placing { grid, site_list, scopes, .. } = *self;
         let (names, mut by_site) = (Gateways::of(grid), BTreeMap::<Site, DroppedByGateway>::new());
         let mut sites = FxHashMap::from_iter(scopes.all().flat_map(seats_in));
+        let planned = scopes.all().take_while(|_| self.may_be_claimed).flat_map(|scope| &scope.plan.parts);
+        let claimed = FxHashSet::from_iter(planned.flat_map(|part| part.outputs()).map(|it| (&*it.name, &it.device)));
         let by_id = BTreeMap::from_iter((0..site_list.controllers.len() as Site).map(|it| (site_list.site_id(it), it)));
-        for &DroppedOutput { ref name, ref table, since, stop, ref devices, .. } in self.outputs.iter().copied() {
+        for &DroppedOutput { ref name, ref table, stop, ref devices, .. } in self.outputs.iter().copied() {
             let Some((sheet, id)) = grid.sheets.get(table).and_then(|it| Some((it, it.column("id")?))) else {
                 continue;
             };
             let present = FxHashSet::from_iter((0..sheet.row_count()).map(|row| sheet.cell(row, id)));
             let (name, table): (Arc<str>, Arc<str>) = (name.as_str().into(), table.as_str().into());
             for left in devices.iter().filter(|device| present.contains(&*device.id)) {
+                let device = DeviceName { table: table.clone(), id: left.id.clone() };
+                if claimed.contains(&(&*name, &device)) {
+                    continue;
+                }
                 let gateway = names.name(&table, &left.id);
                 let otherwise = || site_list.seats.of_gateway(&gateway).or(by_id.get(&left.site).copied()).unwrap_or(0);
                 let site = *sites.entry(NodeId::of(&gateway)).or_insert_with(otherwise);
-                let device = DeviceName { table: table.clone(), id: left.id.clone() };
                 let kind = OutputKind::Leased { failsafe: left.failsafe, take: None, stop };
-                let output = Output { device, name: name.clone(), kind };
-                by_site.entry(site).or_default().entry(gateway.into()).or_default().push(Dropped { output, since });
+                let output = Output { device, name: name.clone(), kind, awaits_reports: false };
+                by_site
+                    .entry(site)
+                    .or_default()
+                    .entry(gateway.into())
+                    .or_default()
+                    .push(Dropped { output, since: left.since });
             }
         }
         by_site

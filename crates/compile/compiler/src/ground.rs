@@ -78,7 +78,7 @@ impl<'a> Ground<'a> {
             family_of: Vec::new(),
             constants: Vec::new(),
             derivations: Lists::new(),
-            residuals: program.rules.iter().map(|rule| Residual::of(program, rule)).collect(),
+            residuals: Residual::all(program),
             timed: read_by(program, is_a_timers, false),
         };
         (0..program.relations.len()).for_each(|relation| ground.add_relation(relation));
@@ -152,7 +152,9 @@ impl<'a> Ground<'a> {
             let words = |(&is_text, fold): (&bool, &Fold)| std::iter::repeat_n(is_text, fold.share_width());
             text_columns = text_columns.iter().zip(folds).flat_map(words).collect();
         }
-        let ranges = measured(relation, &relation.columns).map(|it| it.range).collect();
+        // An abstention is outside any range, and each rule that was written tests its own value.
+        let may_abstain = program.abstains && relation.has_setpoints();
+        let ranges = measured(relation, &relation.columns).map(|it| it.range.filter(|_| !may_abstain)).collect();
         let family = Family {
             relation: id,
             ranges,

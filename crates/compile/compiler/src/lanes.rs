@@ -13,7 +13,7 @@ use crate::tree::Position;
 pub fn assign(parts: &mut [Draft], children: &[Vec<Position>]) {
     // Each cell of each part's pass up gets a number in the whole scope.
     let mut firsts = vec![0];
-    parts.iter().for_each(|part| firsts.push(firsts[firsts.len() - 1] + up_cells(&part.circuit)));
+    parts.iter().for_each(|part| firsts.push(firsts[firsts.len() - 1] + part.circuit.cells_up()));
     let mut classes = UnionFind::<usize>::new(firsts[parts.len()]);
     for ((part, &first), children) in parts.iter().zip(&firsts).zip(children) {
         join_what_is_sent(&part.circuit, |one, other| _ = classes.union(first + one, first + other));
@@ -38,14 +38,9 @@ pub fn assign(parts: &mut [Draft], children: &[Vec<Position>]) {
     }
 }
 
-fn up_cells(circuit: &Circuit) -> usize {
-    let from_children: usize = circuit.children.iter().map(|child| child.up.len()).sum();
-    circuit.optional.len() + circuit.constants.len() + from_children + circuit.up.len()
-}
-
 /// Calls `join` for each cell that what is sent up depends on, with each cell that it reads. Constants tie nothing.
 fn join_what_is_sent(circuit: &Circuit, mut join: impl FnMut(usize, usize)) {
-    let first_step = up_cells(circuit) - circuit.up.len();
+    let first_step = circuit.cells_up() - circuit.up.len();
     let constants = circuit.optional.len()..circuit.optional.len() + circuit.constants.len();
     let mut is_seen = vec![false; circuit.up.len()];
     let mut pending: Vec<usize> = circuit.to_parent.iter().map(|field| field.cell as usize).collect();

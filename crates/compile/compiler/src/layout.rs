@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{RelationId, RuleId};
+use poletop_language::{RelationId, RuleId, Timing};
 
 use crate::by_site::BySite;
 use crate::cost::constants::STATUS_BYTES;
@@ -29,6 +29,7 @@ pub struct ScopeLayout {
     /// One of its setpoints or view rows.
     pub name: String,
     pub tree: Tree,
+    pub timing: Timing,
     pub nodes: Vec<NodeLayout>,
 }
 
@@ -108,7 +109,7 @@ impl ScopeLayout {
         ground: &Ground,
         scope: &Scope,
         sizes: &Sizes,
-        tree: Tree,
+        (tree, timing): (Tree, Timing),
         nodes: &Nodes,
         locals: &[Local],
     ) -> ScopeLayout {
@@ -145,7 +146,7 @@ impl ScopeLayout {
         for ((gateway, name), &parent) in all.zip(&nodes.gateways).zip(&nodes.tree.parents[nodes.controllers..]) {
             layouts[parent].add_gateway(name.clone(), gateway);
         }
-        ScopeLayout { name, nodes: layouts, tree }
+        ScopeLayout { name, nodes: layouts, tree, timing }
     }
 }
 

@@ -32,6 +32,7 @@ mod limits;
 mod lists;
 mod localize;
 mod lower;
+mod naming;
 mod place;
 mod planner;
 mod ranks;
@@ -46,6 +47,7 @@ mod split;
 mod standbys;
 mod syntax;
 mod tree;
+mod unclaimed;
 mod warnings;
 mod witnesses;
 
@@ -53,7 +55,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use poletop_language::{Diagnostics, Gateways, Grid, Model, OwnBounds, Program, RelationId};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, OwnBounds, Program, ProgramName, Programs, RelationId};
 use poletop_plan::{NodeId, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -65,7 +67,7 @@ pub use dropped::{DroppedOutput, LeftDevice};
 use ground::Ground;
 use layout::{Layout, ScopeLayout};
 use lower::Lowering;
-use planner::{LinkColumns, Outline, PlannedScope, Scopes, grow_trees};
+use planner::{AllScopes, LinkColumns, Outline, PlannedScope, Scopes, grow_trees};
 pub use planner::{Pieces, Planner};
 use site_list::{Site, SiteList};
 pub use skeleton::MAX_SKELETON_SIZE;
@@ -87,6 +89,8 @@ type SharedMap<K, V> = imbl::GenericHashMap<K, V, rustc_hash::FxBuildHasher, imb
 
 /// A further test of the rows that are compiled together.
 pub type Check<'a> = &'a (dyn Fn(&Model) -> Result<(), Diagnostics> + Sync);
+/// The same for several programs.
+pub type CheckOfEach<'a> = &'a (dyn Fn(&ProgramName, &Model) -> Result<(), Diagnostics> + Sync);
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -97,7 +101,7 @@ pub struct Options {
     pub keepers: Vec<String>,
     /// The names of the revoked controllers. They host nothing, so their sites live on their standbys.
     pub revoked: Vec<String>,
-    /// What earlier programs have left. One that the program sets again is ignored.
+    /// What earlier programs have left. A device that any program claims again is ignored.
     pub dropped: Vec<Arc<DroppedOutput>>,
 }
 
@@ -114,13 +118,13 @@ pub struct Plan {
     /// By site. Comparing this with a copy from an earlier plan finds the slices that have changed, without reading the rest.
     pub entries: OrdMap<SiteId, SliceEntry>,
     /// These let the next plan reuse what it can.
-    scopes: Scopes,
+    scopes: AllScopes,
     custody: Custody,
     leftovers: Leftovers,
     site_by_hash: FxHashMap<u64, Site>,
     witnesses: Witnesses,
-    /// By each district's first area.
-    findings: BTreeMap<usize, Findings>,
+    /// By program, and then by each district's first area.
+    findings: BTreeMap<ProgramName, BTreeMap<usize, Findings>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,9 +137,9 @@ pub struct SliceEntry {
 }
 
 impl Plan {
-    fn layout(&self) -> Layout<'_> {
+    fn layout(&self, program: &ProgramName) -> Option<Layout<'_>> {
         let site_list = &self.custody.site_list;
-        self.scopes.layout(site_list, site_list.all_areas())
+        Some(self.scopes.get(program)?.layout(site_list, site_list.all_areas()))
     }
 }
 
@@ -186,6 +190,11 @@ pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan
     compile_with_fan_in(program, grid, options, FAN_IN)
 }
 
+/// The same for programs that run side by side. The grid has the facts of them all.
+pub fn compile_all(programs: &Programs, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {
+    plan_once(programs, grid, options, FAN_IN)
+}
+
 /// As [`compile`], with another bound than [`FAN_IN`]. A small one gives deep trees on a small grid, for tests.
 pub fn compile_with_fan_in(
     program: &Program,
@@ -193,9 +202,13 @@ pub fn compile_with_fan_in(
     options: &Options,
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
+    plan_once(&program.clone().into(), grid, options, fan_in)
+}
+
+fn plan_once(programs: &Programs, grid: &Grid, options: &Options, fan_in: usize) -> Result<Plan, Diagnostics> {
     let batch_rows = Some(planner::BATCH_ROWS).filter(|&rows| rows < grid.row_count());
     let mut planner = Planner::with_fan_in(fan_in).in_batches_of(batch_rows);
-    planner.plan(program, grid, options)?;
+    planner.plan_all(programs, grid, options, &|_, _| Ok(()))?;
     Ok(planner.into_plan())
 }
 
@@ -252,7 +265,7 @@ impl Passes<'_> {
         let mut ground = Ground::new(skeleton)?;
         blindness::tie(&mut ground);
         let gateways = Gateways::of_piece(whole, grid);
-        let scopes = split::scopes(&mut ground, model, &gateways, site_list, fan_in);
+        let scopes = split::scopes(&mut ground, (model, &failsafes), &gateways, site_list, fan_in);
 
         let outline = |scope| {
             let sizes = Sizes::of(&ground, scope);
@@ -272,7 +285,8 @@ impl Passes<'_> {
             let doubts = Doubts::of(&ground, &scope, nodes.gateways.len());
             let gateways =
                 plan.parts.iter().flat_map(|part| &part.gateways).map(|leaf| NodeId::of(&leaf.name)).collect();
-            let layout = Arc::new(ScopeLayout::new(&ground, &scope, &sizes, tree, &nodes, &locals));
+            let layout =
+                Arc::new(ScopeLayout::new(&ground, &scope, &sizes, (tree, plan.parts[0].timing), &nodes, &locals));
             PlannedScope { areas: areas(&outline), outline: Arc::new(outline), layout, plan, doubts, gateways }
         };
         Ok(scopes.into_par_iter().zip(sizes).zip(outlines).zip(trees).map(plan).collect())

@@ -1,12 +1,13 @@
 //! Writes each node's share of a scope as the circuit that its engine will run, and gathers those into parts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, OwnBounds, Program, Relation, Role, Take};
+use poletop_language::{Column, Kind, OwnBounds, Program, Relation, Role};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Leaf, Neighbour, Output, OutputKind, Part, Repeats, Shape,
-    StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, View,
+    SharesName, StateColumn, StateKind, StateSpec, Step, TimedAtom, TimerTest, TreeName, View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -15,9 +16,11 @@ use crate::atoms::Digests;
 use crate::ground::Ground;
 use crate::leaves::{Nodes, Shapes};
 use crate::localize::{Local, Task};
+use crate::naming::Naming;
 use crate::place::{Crossing, Way};
 use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
+use crate::skeleton::Failsafes;
 use crate::slices::hash;
 use crate::syntax::measured;
 use crate::tree::Position;
@@ -26,7 +29,7 @@ use crate::{fallback, lanes, limits};
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
     site_list: &'a SiteList,
-    failsafes: &'a [Vec<Number>],
+    failsafes: &'a Failsafes,
     own_bounds: &'a OwnBounds,
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
@@ -35,7 +38,9 @@ pub struct Lowering<'a> {
     states: Vec<Option<Arc<StateSpec>>>,
     /// For each output that is declared `hold`.
     repeats: Vec<Option<Repeats>>,
+    awaits_reports: Vec<bool>,
     shapes: Shapes,
+    naming: Naming,
 }
 
 /// One node, be it a controller's or a gateway's.
@@ -52,7 +57,7 @@ impl<'a> Lowering<'a> {
     pub fn new(
         ground: &'a Ground,
         site_list: &'a SiteList,
-        failsafes: &'a [Vec<Number>],
+        failsafes: &'a Failsafes,
         own_bounds: &'a OwnBounds,
     ) -> Self {
         let relations = &ground.skeleton.program.relations;
@@ -70,7 +75,11 @@ impl<'a> Lowering<'a> {
             columns,
             states,
             repeats,
+            awaits_reports: (0..relations.len())
+                .map(|it| ground.skeleton.program.longest_wait_for_reports(it).is_some())
+                .collect(),
             shapes: Shapes::default(),
+            naming: Naming::new(ground),
         }
     }
 
@@ -86,28 +95,36 @@ impl<'a> Lowering<'a> {
         bound_rows(&mut drafts, &children);
         lanes::assign(&mut drafts, &children);
 
-        let neighbour = |node: Position, gateways| Neighbour {
+        let neighbour = |node: Position, gateways, shares| Neighbour {
             site: tree.site_id(node, self.site_list),
             position: node as u32,
             gateways,
+            shares,
         };
+        let timing = self.ground.skeleton.program.timing;
+        let is_watched = locals.iter().any(|it| it.to_parent.iter().chain(&it.from_parent).any(|it| it.is_timed));
+        let timing = if is_watched { timing.watched() } else { timing };
+        let wanted = scope.last_wanted();
+        let known_by =
+            TreeName(hash(&(&self.names[self.ground.family(wanted).relation], self.ground.show_key(wanted))));
         // A child comes after its parent.
         let mut parts = vec![Part::default(); nodes.controllers];
         for node in (0..nodes.controllers).rev() {
             let Draft { depth, mut circuit, .. } = std::mem::take(&mut drafts[node]);
-            let parent = (node > 0).then(|| neighbour(tree.parents[node], 0));
-            let mut part = Part { position: node as u32, depth, parent, ..Part::default() };
+            let parent = (node > 0).then(|| neighbour(tree.parents[node], 0, SharesName::default()));
+            let mut part = Part { timing, tree: known_by, position: node as u32, depth, parent, ..Part::default() };
             for (&child, ends) in children[node].iter().zip(&mut circuit.children) {
                 if let Some(below) = parts.get(child) {
                     let beyond: u32 = below.children.iter().map(|it| it.gateways).sum();
-                    part.children.push(neighbour(child, beyond + below.gateways.len() as u32));
+                    part.children.push(neighbour(child, beyond + below.gateways.len() as u32, below.shares));
                     ends.silent = Evaluator::new(below.circuit.clone()).rows_up();
                 } else {
                     let name = nodes.gateways[child - nodes.controllers].clone();
                     self.add_leaf(&mut part, (name, child), std::mem::take(&mut drafts[child]), ends);
                 }
             }
-            parts[node] = Part { circuit: Arc::new(circuit), ..part };
+            (part.program, part.circuit) = (self.ground.skeleton.program.name.clone(), Arc::new(circuit));
+            parts[node] = Part { shares: self.naming.of_part(&part), ..part };
         }
         parts
     }
@@ -117,6 +134,7 @@ impl<'a> Lowering<'a> {
         let circuit = Arc::new(draft.circuit);
         ends.silent = Evaluator::new(circuit.clone()).rows_up();
         ends.limits = limits::of_frames(&circuit).into();
+        let shares = self.naming.of_gateway(&circuit, SharesName::of_readings(&draft.inputs, &draft.outputs));
         let (shape, constants) = match (Arc::unwrap_or_clone(circuit), draft.fallback) {
             (circuit, Some(fallback)) => Shape::of_both(circuit, fallback),
             (circuit, None) => Shape::of(circuit),
@@ -126,7 +144,15 @@ impl<'a> Lowering<'a> {
             part.shapes.len() - 1
         });
         let (inputs, outputs, constants) = (draft.inputs.into(), draft.outputs.into(), constants.into());
-        part.gateways.push(Leaf { name, position: position as u32, inputs, outputs, shape: place as u32, constants });
+        part.gateways.push(Leaf {
+            name,
+            position: position as u32,
+            inputs,
+            outputs,
+            shape: place as u32,
+            constants,
+            shares,
+        });
     }
 
     fn draft(&self, scope: &Scope, atoms: &Digests, local: &Local, children: &[&Local]) -> Draft {
@@ -187,7 +213,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn input(&self, cell: CellId) -> Input {
-        let relation = self.ground.family(cell).relation;
+        let (relation, lease) = (self.ground.family(cell).relation, self.ground.skeleton.program.timing.promised_age());
         Input {
             device: self.device(cell),
             name: self.names[relation].clone(),
@@ -197,6 +223,7 @@ impl<'a> Lowering<'a> {
             is_optional: self.ground.relation(cell).kind == Kind::Input { optional: true },
             is_timed: self.ground.is_timed(cell),
             is_scheduled: self.ground.relation(cell).role == Role::Schedule,
+            held_for: self.ground.relation(cell).fresh.map_or(Duration::ZERO, |fresh| fresh - lease),
         }
     }
 
@@ -212,15 +239,15 @@ impl<'a> Lowering<'a> {
             (Role::Hold, _) => (relation, OutputKind::Hold(self.repeats[relation].expect("it is declared `hold`"))),
             _ => {
                 let take = match self.ground.relation(cell).kind {
-                    Kind::Output { take: Some(Take::Min) } => Some(poletop_plan::Take::Min),
-                    Kind::Output { take: Some(Take::Max) } => Some(poletop_plan::Take::Max),
+                    Kind::Output { take } => take.map(Into::into),
                     _ => None,
                 };
-                let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
+                let failsafe = self.failsafes[relation][self.ground.row(cell) as usize].expect("it is claimed");
                 (relation, OutputKind::Leased { failsafe, take, stop: self.ground.relation(cell).stop })
             }
         };
-        Output { device: self.device(cell), name: self.names[named].clone(), kind }
+        let awaits_reports = self.awaits_reports[relation];
+        Output { device: self.device(cell), name: self.names[named].clone(), kind, awaits_reports }
     }
 
     fn view(&self, id: CellId, cell: CellId) -> View {

@@ -13,7 +13,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use poletop_plan::{Derivation, FEWEST_PACKED, Fold};
+use poletop_plan::{Derivation, FEWEST_PACKED, Fold, Mode};
 
 use crate::cost::constants::{
     BUDGET_BYTES_PER_S, DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S, PACKED_KEY_BYTES, PACKED_VALUE_BYTES,
@@ -269,6 +269,10 @@ impl<'a> Placer<'a> {
             let readers = &self.readers.items[self.readers.span(cells.clone())];
             let readers = readers.iter().map(|&(reader, _)| reader as usize).filter(|reader| !own.contains(reader));
             let choice = choices.get(&self.ground.family(scope.cells[cells.start].id).stage).copied();
+            // A marked cell has no rows to send, so latches must run at their output's gateway.
+            let mode = |it: &Derivation| &self.ground.residuals[it.template as usize].template.mode;
+            let has_a_latch = scope.derivations.items[own.clone()].iter().any(|it| matches!(mode(it), Mode::Latch(_)));
+            let choice = if has_a_latch { Some(Choice::Down) } else { choice };
             let lowest = self.lowest.cells[cells.start].0;
             let is_local = self.nodes.is_gateway(lowest) && self.nodes.homes[cells.start] == Some(lowest);
             if own.is_empty()

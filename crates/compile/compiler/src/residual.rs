@@ -35,7 +35,16 @@ struct Splitter<'a> {
 }
 
 impl Residual {
-    pub fn of(program: &Program, rule: &Rule) -> Residual {
+    /// By rule.
+    pub fn all(program: &Program) -> Vec<Residual> {
+        let mut all = Vec::from_iter(program.rules.iter().map(|rule| Residual::of(program, rule)));
+        for (rule, take) in program.latches() {
+            Arc::make_mut(&mut all[rule].template).mode = Mode::Latch(take.into());
+        }
+        all
+    }
+
+    fn of(program: &Program, rule: &Rule) -> Residual {
         let measured = (0..rule.variables.len()).filter(|&variable| rule.variables[variable].measured).collect();
         let mut splitter = Splitter { program, rule, measured, bound: Vec::new(), constants: Vec::new() };
         let atoms: Vec<usize> = (0..rule.atoms.len()).filter(|&at| is_live(program, &rule.atoms[at])).collect();

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::site_list::{DEPOTS, Site, SiteList};
 use crate::tree::{Position, Tree};
-use crate::{Options, leaves, standbys};
+use crate::{Options, leaves, naming, standbys};
 
 /// The parts of one scope, by node.
 #[derive(Clone, Debug)]
@@ -24,25 +24,37 @@ pub struct ScopePlan {
 }
 
 impl ScopePlan {
-    pub fn new(parts: Vec<Part>, tree: &Tree, site_list: &SiteList, options: &Options) -> ScopePlan {
+    pub fn new(mut parts: Vec<Part>, tree: &Tree, site_list: &SiteList, options: &Options) -> ScopePlan {
+        let names = (naming::of_tree(&parts, tree.site_id(0, site_list)), naming::of_lanes(&parts));
+        parts.iter_mut().for_each(|part| (part.tree, part.lanes) = names);
         let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, site_list), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
-        let (plan, revision) = name(hash_of_all, options);
         let duty_bytes = parts.iter().flat_map(leaves::duty_bytes).collect();
-        let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
+        let parts = parts.into_iter().map(Arc::new).collect();
         let mut nodes = Vec::from_iter(0..tree.sites.len());
         nodes.sort_by_key(|&node| tree.sites[node]);
-        ScopePlan { hash: hash_of_all, revision, parts, nodes, duty_bytes }
+        let mut plan = ScopePlan { hash: hash_of_all, revision: Revision(0), parts, nodes, duty_bytes };
+        plan.name(options);
+        plan
     }
 
     /// Makes a plan that was kept bear the revision that the lineage gives it. It has another only if the lineage is not
     /// that of the last plan, as when the last was never saved.
     pub fn date(&mut self, options: &Options) {
         if self.revision != since(self.hash, options) {
-            let (plan, revision) = name(self.hash, options);
-            self.parts.iter_mut().for_each(|part| *part = Arc::new(Part { plan, revision, ..Part::clone(part) }));
-            self.revision = revision;
+            self.name(options);
         }
+    }
+
+    fn name(&mut self, options: &Options) {
+        let ((plan, revision), is_tied) = (name(self.hash, options), naming::is_tied_to_its_plan(&self.parts));
+        for part in self.parts.iter_mut().map(Arc::make_mut) {
+            if is_tied {
+                naming::salt(part, part.plan.0 ^ plan.0);
+            }
+            (part.plan, part.revision) = (plan, revision);
+        }
+        self.revision = revision;
     }
 }
 
@@ -78,6 +90,8 @@ pub struct Custody {
     /// For each controller, the sites whose slices it keeps.
     keeps: Vec<Vec<Site>>,
     keepers: Vec<Site>,
+    /// As in every slice.
+    pub merges_claims: bool,
 }
 
 /// What a change of custody may have changed.
@@ -230,6 +244,7 @@ impl Custody {
             label: Label { site: self.id(site), revision: Revision(0), hosts: ids(hosts(site)), depots: ids(depots) },
             parts: Vec::new(),
             dropped,
+            merges_claims: self.merges_claims,
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (self.id(it), ids(hosts(it))))),
             keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
             keepers: named(&self.keeper_names),

@@ -14,13 +14,24 @@ use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::scope::Scope;
 use crate::site_list::{Site, SiteList};
+use crate::skeleton::Failsafes;
 use crate::syntax::structural;
 
 /// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
 const TINY: usize = 32;
 
-pub fn scopes(ground: &mut Ground, model: &Model, names: &Gateways, site_list: &SiteList, fan_in: usize) -> Vec<Scope> {
-    let (homes, live) = rayon::join(|| homes(ground, model, names, site_list), || live_cells(ground));
+pub fn scopes(
+    ground: &mut Ground,
+    (model, failsafes): (&Model, &Failsafes),
+    names: &Gateways,
+    site_list: &SiteList,
+    fan_in: usize,
+) -> Vec<Scope> {
+    let (mut homes, live) = rayon::join(|| homes(ground, model, names, site_list), || live_cells(ground));
+    for (output, values) in failsafes.iter().enumerate().filter(|(_, values)| values.contains(&None)) {
+        let unclaimed = ground.cells_of(output).zip(values).filter(|(_, value)| value.is_none());
+        unclaimed.for_each(|(cell, _)| homes[cell as usize] = None);
+    }
     let cells = 0..homes.len() as CellId;
     let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
     let matters = reach(homes.len(), wanted, |cell| ground.derivations[cell].iter().flat_map(Derivation::reads));

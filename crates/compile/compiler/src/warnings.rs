@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, Role, counted};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, Role, counted, length_of_time};
 use poletop_plan::{Derivation, Rows};
 
-use crate::cost::constants::OLDEST_INPUT_MS;
-use crate::cost::constants::{DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S};
-use crate::explain::{DEADLINE_MS, GatewayLoad, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict};
+use crate::cost::constants::{BUSY_HOURS, DEFAULT_CORES, FRAMES_PER_S, LEASE_FOR_WIDE_SCOPES_S, OPERATION_CPU_S};
+use crate::explain::{
+    Bill, DEADLINE_MS, GatewayLoad, LinkModel, Origin, Outlook, Overload, Resource, Slowest, Verdict,
+};
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
@@ -35,6 +36,9 @@ pub struct Findings {
     overlong_frame: Option<(String, f64, Origin)>,
     busiest_gateway: Option<GatewayLoad>,
     slowest: Option<Slowest>,
+    /// The gateway that exceeds its data plan most, and how many exceed theirs.
+    beyond_plans: Option<(Bill, usize)>,
+    wide_scope: Option<(String, usize)>,
 }
 
 /// The required reading on which most of a scope's setpoints depend.
@@ -81,7 +85,7 @@ impl Doubts {
 impl Findings {
     pub fn of<'a>(program: &Program, layout: &Layout, doubts: impl Iterator<Item = &'a Doubts>) -> Findings {
         let outlook = Outlook::new(program, layout, None, LinkModel::STANDARD);
-        let overloaded = outlook.overloaded();
+        let (overloaded, bills) = (outlook.overloaded(), outlook.beyond_their_plans());
         Findings {
             doubts: Doubts::sum(doubts),
             overloaded: overloaded
@@ -91,6 +95,8 @@ impl Findings {
             overlong_frame: outlook.overlong_frame().map(|(scope, bytes, blame)| (scope.to_owned(), bytes, blame)),
             busiest_gateway: outlook.busiest_gateway(),
             slowest: outlook.slowest(),
+            beyond_plans: furthest_beyond_its_plan(bills.iter()).map(|bill| (bill.clone(), bills.len())),
+            wide_scope: outlook.wide_scope_on_poor_links(),
         }
     }
 
@@ -100,8 +106,45 @@ impl Findings {
         let each = doubts.unruled.iter();
         warnings.0.extend(each.filter_map(|(&output, (first, count))| unruled(program, output, first, *count)));
         warnings.0.extend(doubts.lone_sensors.iter().filter_map(|sensor| sensor.warning(program, grid)));
+        warnings.0.extend(data_plans(program, all).into_iter().chain(wide_scope(program, all)));
         costs(program, all, warnings)
     }
+}
+
+fn furthest_beyond_its_plan<'a>(bills: impl Iterator<Item = &'a Bill>) -> Option<&'a Bill> {
+    let share = |bill: &Bill| bill.share_of_plan().unwrap_or_default();
+    bills.max_by(|a, b| share(a).total_cmp(&share(b)).then(b.gateway.cmp(&a.gateway)))
+}
+
+fn data_plans(program: &Program, findings: &[&Findings]) -> Option<Diagnostic> {
+    let all = findings.iter().filter_map(|it| it.beyond_plans.as_ref());
+    let bill @ Bill { gateway, calm_mb, mb, plan_mb, .. } =
+        furthest_beyond_its_plan(all.clone().map(|(bill, _)| bill))?;
+    let others = match all.map(|(_, count)| count).sum::<usize>() - 1 {
+        0 => String::new(),
+        more => format!(" (and so for {})", counted(more, "other gateway")),
+    };
+    let name = &program.source.name;
+    let warning = Diagnostic::warning(format!(
+        "under {name}, gateway `{gateway}` would use {mb:.0} MB a month, and its data plan has {}{others}",
+        (*plan_mb)?
+    ));
+    Some(warning.help(match bill.busy_hours_within_plan()? {
+        ..=0.0 => format!("even when calm it uses {calm_mb:.0} MB, which only a longer lease can lessen, such as `lease 60 s.`"),
+        hours => format!(
+            "that is with {BUSY_HOURS} busy hours a day, and the plan has room for {hours:.1}; a slower pace, such as `pace 2 s.`, makes each cost less"
+        ),
+    }))
+}
+
+fn wide_scope(program: &Program, findings: &[&Findings]) -> Option<Diagnostic> {
+    let (scope, gateways) = findings.iter().filter_map(|it| it.wide_scope.as_ref()).max_by_key(|it| (it.1, &it.0))?;
+    let lease = length_of_time(program.timing.promised_age());
+    let warning =
+        Diagnostic::warning(format!("a lease of {lease} is short for `{scope}`, which spans areas on poor links"));
+    Some(warning.help(format!("any of its {gateways} gateways that is late holds back the leases of all")).help(format!(
+        "put the rules that span areas in a program of their own, with a lease of {LEASE_FOR_WIDE_SCOPES_S} s or more, such as `lease 30 s.`"
+    )))
 }
 
 /// Devices of an output to which no rule applies, whatever the readings.
@@ -224,14 +267,23 @@ fn costs(program: &Program, findings: &[&Findings], warnings: &mut Diagnostics) 
     let slowest = slowest.filter(|_| !overloaded.contains_key(&Resource::Cpu));
     if let Some(slowest) = slowest.filter(|it| it.verdict != Verdict::InTime) {
         let (scope, delay, fails_safe) = (&slowest.scope, slowest.delay, slowest.verdict == Verdict::FailsSafe);
-        let (hops, ms, age) = (delay.hops, delay.paced_ms, delay.oldest_reading_ms());
+        let (hops, ms) = (delay.hops, delay.paced_ms - delay.by_pace_ms);
+        let (age, most) = (delay.oldest_reading_ms(), delay.most_age_ms);
         let title = match fails_safe {
-            true => format!(
-                "`{scope}` would fail safe: its readings can be {age:.0} ms old, and {OLDEST_INPUT_MS} is the most"
-            ),
+            true => format!("`{scope}` would fail safe: its readings can be {age:.0} ms old, and {most} is the most"),
             false => format!("`{scope}` can take {hops} hops and {ms:.0} ms, and the deadline is {DEADLINE_MS} ms"),
         };
         report(title, &slowest.blame, "most is sent for this rule", fails_safe);
+        // An overfull link is too slow for any lease.
+        if fails_safe
+            && most == program.timing.promised_age().as_millis() as f64
+            && !overloaded.contains_key(&Resource::Link)
+        {
+            let help = format!("its lease is too short for its links: try `lease {} s.`", (2.0 * age / 1e3).ceil());
+            for last in [warnings.0.last_mut(), unfit.0.last_mut()].into_iter().flatten() {
+                *last = last.clone().help(help.clone());
+            }
+        }
     }
     unfit
 }

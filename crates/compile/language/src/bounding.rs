@@ -3,7 +3,7 @@
 //!
 //! What a gateway then knows are its devices' *own rows*: those of their schedules, states and timers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dependence::Dependence;
 use crate::{Atom, Compare, Expr, HeadTerm, Kind, LIMIT, Number, Program, Relation, RelationId, Role, Rule, RuleId};
@@ -87,39 +87,30 @@ impl Program {
         self.loose_rules(&OwnRows::of_all(self), |it| is_a_bounding_state(it) && !it.is_timer())
     }
 
-    /// The other rules by which a latch may hold a device back, and that a dead sensor behind it would lift: they read another
-    /// device's row, or a sensor, and so bound nothing. Each comes with the latch and that sensor.
-    pub(crate) fn liftable_latches(&self) -> Vec<(RuleId, RelationId, RelationId)> {
-        let (own, unfolded) = (OwnRows::of_all(self), self.unfolded_bounds());
-        let [now, ever] = [Dependence::within_a_run(self), Dependence::over_time(self)];
-        let read_by = |rule: &Rule| now.behind(rule.reads().map(|atom| atom.relation));
-        let sensor_of = |state: RelationId| {
-            let behind = ever.behind(self.commands_behind(state).filter(|_| !self.ramps(state)));
-            behind.into_iter().find(|&it| is_a_required_sensor(&self.relations[it]))
+    /// The other rules of leased outputs that read a state, each with the way in which its output is tightened. A gateway cannot
+    /// work them out alone. But while hosts answer, each binding that lacks no reading goes on holding an output that lacks one.
+    pub fn latches(&self) -> BTreeMap<RuleId, Take> {
+        if !self.relations.iter().any(is_a_latch) {
+            return BTreeMap::new();
+        }
+        let (own, reads_a_latch) = (OwnRows::of_all(self), self.readers_of_latches());
+        let latch = |(id, rule): (RuleId, &Rule)| {
+            let head = &self.relations[rule.head];
+            let Kind::Output { take } = head.kind else { return None };
+            let is_leased = head.role == Role::Plain && !rule.failsafe && self.is_bounded_by_states(rule.head);
+            let is_an_own_bound = take.is_some() && own.are_all_that_is_read(rule);
+            let take = take.or((head.known_name() == LIMIT).then_some(Take::Min));
+            Some((id, take.filter(|_| is_leased && !is_an_own_bound && reads_a_latch(rule))?))
         };
-        let liftable = |(id, rule): (RuleId, &Rule)| {
-            let is_leased = self.relations[rule.head].has_setpoints() && self.relations[rule.head].role == Role::Plain;
-            if rule.failsafe || !is_leased || own.are_all_that_is_read(rule) || !self.may_beat_the_failsafe(rule) {
-                return None;
-            }
-            let bounding = BTreeSet::from_iter(unfolded.iter().filter(|it| it.head == rule.head).flat_map(read_by));
-            read_by(rule).difference(&bounding).find_map(|&state| Some((id, state, sensor_of(state)?)))
-        };
-        self.rules.iter().enumerate().filter_map(liftable).collect()
+        self.rules.iter().enumerate().filter_map(latch).collect()
     }
 
-    /// Whether its value could be safer than the fail-safe, which is higher under `take max` and otherwise lower.
-    fn may_beat_the_failsafe(&self, rule: &Rule) -> bool {
-        let literal = |rule: &Rule| if let Expr::Literal(it) = rule.terms[1].expr() { it.as_number() } else { None };
-        let is_higher_safer = self.relations[rule.head].kind == Kind::Output { take: Some(Take::Max) };
-        let could_beat = |failsafe: &Rule| match literal(rule).zip(literal(failsafe)) {
-            Some((own, other)) if is_higher_safer => own > other,
-            Some((own, other)) => own < other,
-            None => true,
-        };
-        self.is_bounded_by_states(rule.head)
-            && (is_higher_safer || self.may_hold_back(rule))
-            && self.rules.iter().filter(|other| other.failsafe && other.head == rule.head).any(could_beat)
+    /// Tells whether a rule reads a state other than a timer, however indirectly.
+    pub(crate) fn readers_of_latches(&self) -> impl Fn(&Rule) -> bool {
+        let dependence = Dependence::within_a_run(self);
+        move |rule| {
+            dependence.behind(rule.reads().map(|it| it.relation)).iter().any(|&it| is_a_latch(&self.relations[it]))
+        }
     }
 
     fn loose_rules(&self, own: &OwnRows, is_a_cause: fn(&Relation) -> bool) -> Vec<(RuleId, RelationId)> {
@@ -178,8 +169,8 @@ fn is_an_order(relation: &Relation) -> bool {
     relation.kind == Kind::Fact || relation.role == Role::Schedule
 }
 
-fn is_a_required_sensor(relation: &Relation) -> bool {
-    relation.kind == Kind::Input { optional: false } && relation.role == Role::Plain
+fn is_a_latch(relation: &Relation) -> bool {
+    is_a_bounding_state(relation) && !relation.is_timer()
 }
 
 fn is_a_bounding_state(relation: &Relation) -> bool {
@@ -191,7 +182,7 @@ impl<'p> OwnRows<'p> {
         OwnRows::of(program, |it| it.role == Role::Schedule)
     }
 
-    fn of_all(program: &'p Program) -> Self {
+    pub fn of_all(program: &'p Program) -> Self {
         OwnRows::of(program, |it| it.role == Role::Schedule || is_a_bounding_state(it))
     }
 
@@ -212,7 +203,7 @@ impl<'p> OwnRows<'p> {
     }
 
     /// Of a rule of an output.
-    fn are_all_that_is_read(&self, rule: &Rule) -> bool {
+    pub fn are_all_that_is_read(&self, rule: &Rule) -> bool {
         self.keeps_to(rule, 0)
     }
 

@@ -14,6 +14,8 @@ pub mod feeders;
 mod files;
 mod grid;
 pub mod leave;
+mod linking;
+mod overview;
 mod program;
 mod repeats;
 mod source;
@@ -22,12 +24,15 @@ mod unfolding;
 mod vocabulary;
 
 pub use bounding::OwnBounds;
-pub use diagnostic::words::{closest, counted};
+pub use diagnostic::words::{closest, counted, length_of_time};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
 pub use grid::{
     Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice, conventions,
 };
+pub use linking::{Declared, Programs};
 pub use poletop_number::{Bounds, Fault, Number};
+pub use poletop_plan::ProgramName;
+pub use poletop_plan::Timing;
 pub use poletop_plan::overrides::Stop;
 pub use poletop_plan::vocabulary::{FEEDER, LIMIT};
 pub use program::*;
@@ -44,6 +49,11 @@ pub fn check(name: &str, text: &str) -> Result<Program, Diagnostics> {
         return Err(Diagnostic::error(format!("{name} is larger than {MAX_PROGRAM_BYTES} bytes")).into());
     }
     checks::check(&Arc::new(Source { name: name.to_owned(), text: text.to_owned() }))
+}
+
+/// The name that a text gives its program, however broken the rest of it is.
+pub fn program_name(text: &str) -> ProgramName {
+    syntax::heading(text).and_then(|name| name.parse().ok()).unwrap_or_default()
 }
 
 /// Reads, parses and checks a program, with the files that it names with `use`.

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 pub use poletop_number::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bounds, Diagnostics, Number, Source, Span, Stop};
+use crate::{Bounds, Diagnostics, Number, ProgramName, Source, Span, Stop, Timing, length_of_time};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
@@ -26,6 +27,11 @@ pub fn share_of_limit(limit: usize, stored_rows: usize) -> usize {
 #[derive(Clone, Debug)]
 pub struct Program {
     pub source: Arc<Source>,
+    pub name: ProgramName,
+    /// Its `program` line, or else the start of its text.
+    pub heading: Span,
+    /// Where its rules give an output no value it claims [`Take::abstention`], and not its fail-safe.
+    pub abstains: bool,
     /// Always includes the table `controller`.
     pub relations: Vec<Relation>,
     /// In source order, `failsafe` rules included; then those that `for` implies, and the unfolded bounds.
@@ -36,6 +42,8 @@ pub struct Program {
     pub named_ids: Vec<NamedId>,
     /// The static view that says which feeder each row of one table is on now.
     pub topology: Option<RelationId>,
+    /// From its `lease` and its `pace`.
+    pub timing: Timing,
     pub warnings: Diagnostics,
     /// Why it is refused if it is new. One that is in force already goes on running.
     pub hazards: Diagnostics,
@@ -61,7 +69,21 @@ pub type VariableId = usize;
 impl Program {
     pub(crate) fn empty(source: Arc<Source>) -> Program {
         let (relations, rules, strata, named_ids, warnings, hazards) = Default::default();
-        Program { source, relations, rules, strata, named_ids, topology: None, warnings, hazards }
+        let (name, heading, abstains) = Default::default();
+        Program {
+            source,
+            name,
+            heading,
+            abstains,
+            relations,
+            rules,
+            strata,
+            named_ids,
+            topology: None,
+            timing: Timing::USUAL,
+            warnings,
+            hazards,
+        }
     }
 
     /// For a program that is not in force yet.
@@ -133,8 +155,46 @@ impl Program {
         reached
     }
 
+    /// What its lease, pace and ages mean to an operator, in a sentence each. There are none for a program that declares none.
+    pub fn times_in_words(&self) -> Vec<String> {
+        let (lease, pace) = (self.timing.promised_age(), self.timing.pace());
+        let lease = (lease > Timing::USUAL.promised_age()).then(|| {
+            format!(
+                "Its lease is {}: a gateway that is cut off keeps its setpoint, and misses a stop, for that long.",
+                length_of_time(lease)
+            )
+        });
+        let pace = (pace > Timing::USUAL.pace()).then(|| {
+            format!(
+                "Its pace is {}: a value that only drifts moves a setpoint no more often. News goes at once.",
+                length_of_time(pace)
+            )
+        });
+        let ages = self.relations.iter().filter_map(|input| {
+            Some(format!(
+                "A setpoint may rest on a reading of `{}` that is {} old.",
+                input.name,
+                length_of_time(input.fresh?)
+            ))
+        });
+        lease.into_iter().chain(pace).chain(ages).collect()
+    }
+
+    /// For a `hold` output, or the commands of a state that is no timer, if it could depend on inputs whose `fresh` is longer than the
+    /// lease: the longest of those. It acts only once on each of their samples.
+    pub fn longest_wait_for_reports(&self, output: RelationId) -> Option<Duration> {
+        let acts = match self.relations[output].role {
+            Role::Commands { state } => !self.relations[state].is_timer(),
+            role => role == Role::Hold,
+        };
+        let inputs = acts.then(|| self.relations_behind([output])).into_iter().flatten();
+        inputs.filter_map(|input| self.relations[input].fresh).max().filter(|&it| it > self.timing.promised_age())
+    }
+
+    /// A named program's state is found with or without the program's name before its own.
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
-        self.relations.iter().position(|relation| relation.name == name)
+        let is_its_state = |it: &Relation| it.is_state() && it.name.split_once('.') == Some((self.name.as_str(), name));
+        self.relations.iter().position(|relation| relation.name == name || is_its_state(relation))
     }
 }
 
@@ -167,6 +227,8 @@ pub struct Relation {
     pub stands: bool,
     /// For a leased output other than `limit`.
     pub stop: Stop,
+    /// For an input that is declared `fresh`: the greatest age of a reading on which a setpoint may rest. Otherwise that is the lease.
+    pub fresh: Option<Duration>,
     /// Only on the views of running totals that the compiler adds for itself: how a key is compared with a threshold.
     pub running: Option<Compare>,
     /// The declaration, or the head of the first rule.
@@ -294,6 +356,19 @@ impl Kind {
 pub enum Take {
     Min,
     Max,
+}
+
+impl From<Take> for poletop_plan::Take {
+    fn from(take: Take) -> poletop_plan::Take {
+        if take == Take::Min { poletop_plan::Take::Min } else { poletop_plan::Take::Max }
+    }
+}
+
+impl Take {
+    /// See [`poletop_plan::Take::abstention`].
+    pub fn abstention(self) -> Number {
+        poletop_plan::Take::from(self).abstention()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use crate::bounding::OwnRows;
-use crate::{Aggregate, Atom, Binary, Compare, Comparison, Expr, HeadTerm, Kind, Program, Rule, Take, Term};
+use crate::{Aggregate, Atom, Binary, Compare, Comparison, Expr, HeadTerm, Kind, Program, Rule, RuleId, Take, Term};
 
 /// For each rule. A chain of views can have exponentially many unfoldings, and each can double an expression.
 const MOST_STEPS: usize = 64;
@@ -49,6 +49,44 @@ impl Program {
         }
         all
     }
+
+    /// The ways from a [latch](Program::latches) of an output down to one that a view merges with other rules.
+    pub(crate) fn ways_to_merged_latches(&self) -> Vec<Way> {
+        let (own, reads_a_latch) = (OwnRows::of_all(self), self.readers_of_latches());
+        let views = self.strata.iter().filter(|it| !it.recursive && self.relations[it.relations[0]].kind == Kind::View);
+        let views = BTreeMap::from_iter(views.map(|it| (it.relations[0], &it.rules)).filter(|it| !own.has(it.0)));
+        let mut all = Vec::new();
+        for top in self.latches().into_keys().filter(|&id| self.rules[id].implied.is_none()) {
+            let Kind::Output { take } = self.relations[self.rules[top].head].kind else { continue };
+            // Each way with its unfolding, and the place in that of its last rule's atoms.
+            let mut pending = vec![(Way { steps: Vec::new(), last: top }, self.rules[top].clone(), 0)];
+            for _ in 0..MOST_STEPS {
+                let Some((way, unfolding, first)) = pending.pop() else { break };
+                let rule = &self.rules[way.last];
+                for (at, atom) in rule.atoms.iter().enumerate().filter(|(_, atom)| !self.is_timed_in(rule, atom)) {
+                    let Some(bodies) = views.get(&atom.relation).filter(|_| way.steps.len() < DEEPEST) else {
+                        continue;
+                    };
+                    for &last in bodies.iter().take(MOST_STEPS).filter(|&&id| reads_a_latch(&self.rules[id])) {
+                        let Some(next) = unfold(&unfolding, first + at, &self.rules[last], take) else { continue };
+                        let further = Way { steps: [&way.steps[..], &[(way.last, at)]].concat(), last };
+                        let is_an_own_bound = take.is_some() && own.are_all_that_is_read(&next);
+                        all.extend((bodies.len() > 1 && !is_an_own_bound).then(|| further.clone()));
+                        pending.push((further, next, first + at));
+                    }
+                }
+            }
+        }
+        all.truncate(MOST_STEPS);
+        all
+    }
+}
+
+/// Rules, each of which has the head of the next at this place among its atoms. They could be unfolded into one.
+#[derive(Clone)]
+pub(crate) struct Way {
+    pub steps: Vec<(RuleId, usize)>,
+    pub last: RuleId,
 }
 
 /// With the body of `view` in place of the atom `at`. `None` if that could give a candidate which changes the output.
@@ -91,7 +129,7 @@ fn unfold(rule: &Rule, at: usize, view: &Rule, take: Option<Take>) -> Option<Rul
 }
 
 /// It gives no row where the rule would fault for a range. A `min` may pass over a value that its output could not take.
-fn within_its_ranges(rule: &Rule) -> Rule {
+pub(crate) fn within_its_ranges(rule: &Rule) -> Rule {
     let mut rule = rule.clone();
     for term in &mut rule.terms {
         if let HeadTerm::Expr(Expr::Binary(Binary::NotAbove, tested, high)) = term.clone()

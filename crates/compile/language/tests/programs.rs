@@ -74,6 +74,20 @@ fn reports_count_lines_and_characters_from_one() {
 }
 
 #[test]
+fn times_are_declared_in_any_unit_and_take_no_name_away() {
+    let text =
+        "lease 1.5 min. pace 500 ms. input fresh(controller; pace: number) fresh 1 h. lease(C) if fresh(C, _). pace.";
+    let program = check("test.rules", text).unwrap();
+    assert_eq!([program.timing.promised_age(), program.timing.pace()].map(|it| it.as_millis()), [90_000, 500]);
+    assert_eq!(program.relations[1].fresh.map(|it| it.as_secs()), Some(3_600));
+    assert_eq!(check("test.rules", "").unwrap().timing, poletop_language::Timing::USUAL);
+    assert!(refusal("lease 999999999999 h.").contains("a lease is from 2 s to 1 h"));
+    assert!(refusal("lease 2500 ms.").contains("whole number of seconds"));
+    assert!(refusal("pace 100 ms.").contains("at least 200 ms"));
+    assert!(refusal("input a(controller; x: number) fresh 1 s.").contains("shorter than the lease of 2 s"));
+}
+
+#[test]
 fn sizes_are_bounded() {
     let nested = |depth| format!("a({}1{}).", "abs(".repeat(depth), ")".repeat(depth));
     assert!(check("test.rules", &nested(47)).is_ok());

@@ -3,7 +3,7 @@
 use poletop_language::{Number, RelationId, Role};
 
 use crate::table::Cell;
-use crate::{Run, Undecided, choose};
+use crate::{Line, Run, Together, Undecided, choose};
 
 /// The outcome for one device of an output or a state.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,13 +24,21 @@ impl<'p> Run<'_, 'p> {
         self.find(name, device).map(|(output, device)| self.command_of(output, device))
     }
 
+    /// The same, as a plan computes it. A latch may then give a value that the device's own rows have brought the fail-safe beyond.
+    /// The gateway goes by its newest rows for that, and not by those of the cut.
+    pub fn computed(&self, name: &str, device: &str) -> Option<Command> {
+        let (output, device) = self.find(name, device)?;
+        let latched = self.latched.get(&(output, device)).filter(|_| self.mark(output, device).is_some());
+        Some(latched.map_or_else(|| self.command_of(output, device), |it| Command::Set(it.value)))
+    }
+
     /// The relation that holds the candidates of an output or a state, and the device's name as the model has it.
     pub(crate) fn find(&self, name: &str, device: &str) -> Option<(RelationId, &'p str)> {
         let program = self.reference.program;
         let named = program.relation_named(name)?;
         let output = program.commands_of(named).or(program.relations[named].has_setpoints().then_some(named))?;
         let table = &self.tables[program.relations[output].device_table()?];
-        if self.reference.left_out(output).is_some() {
+        if self.reference.left_out(output).is_some() || !self.reference.has(output, device) {
             return None;
         }
         table.matching(&[0], &[Cell::Text(device)]).first().map(|&number| (output, table.rows[number][0].text()))
@@ -39,7 +47,7 @@ impl<'p> Run<'_, 'p> {
     pub(crate) fn command_of(&self, output: RelationId, device: &'p str) -> Command {
         let program = self.reference.program;
         if self.mark(output, device).is_some() {
-            return Command::Failsafe;
+            return self.latch_in_force(output, device).map_or(Command::Failsafe, |it| Command::Set(it.value));
         }
         match (program.relations[output].role, choose(program, &self.tables, output, device)) {
             (Role::Hold | Role::Commands { .. }, Err(Undecided::NoCandidate)) => Command::Hold,
@@ -69,18 +77,11 @@ impl<'p> Run<'_, 'p> {
 
     /// The setpoints and commands as `poletop eval` prints them.
     pub fn to_csv(&self) -> String {
-        const IN_MEMORY: &str = "text is written to memory";
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record(["output", "device", "value", "source"]).expect(IN_MEMORY);
-        for (name, device, value, source) in self.lines() {
-            let value = value.map(|value| value.to_string()).unwrap_or_default();
-            csv.write_record([&name, device, &value, source]).expect(IN_MEMORY);
-        }
-        String::from_utf8(csv.into_inner().expect(IN_MEMORY)).expect(IN_MEMORY)
+        Together(std::slice::from_ref(self)).to_csv()
     }
 
     /// Each output or column of a state, with a device, its value and the source of that; sorted.
-    pub fn lines(&self) -> Vec<(String, &'p str, Option<Number>, &'static str)> {
+    pub fn lines(&self) -> Vec<Line<'p>> {
         let (program, mut lines) = (self.reference.program, Vec::new());
         for (output, relation) in program.relations.iter().enumerate().filter(|(_, it)| it.kind.is_output()) {
             let names: Vec<String> = match relation.role {

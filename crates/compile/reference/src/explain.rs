@@ -66,7 +66,8 @@ impl<'p> Run<'_, 'p> {
         device: &'p str,
         candidates: impl FnOnce() -> Vec<Candidate>,
     ) -> Option<Explanation> {
-        let winner = match (self.mark(output, device), self.command_of(output, device)) {
+        let latch = self.latch_in_force(output, device);
+        let winner = match (self.mark(output, device).filter(|_| latch.is_none()), self.command_of(output, device)) {
             (Some(&Mark::Missing { input, device }), _) => {
                 return Some(Explanation::MissingReading { input, device: device.into() });
             }
@@ -86,7 +87,8 @@ impl<'p> Run<'_, 'p> {
             (None, Command::Hold | Command::Failsafe) => None,
         };
         let mut others = candidates();
-        Some(match others.iter().position(|candidate| Some(candidate.value) == winner) {
+        let has_won = |it: &Candidate| Some(it.value) == winner && latch.is_none_or(|latch| latch.rule == it.rule);
+        Some(match others.iter().position(has_won) {
             Some(at) => Explanation::Rule { winner: others.remove(at), others },
             None if others.is_empty() => Explanation::NoCandidate,
             None => Explanation::Conflict(others),

@@ -13,6 +13,7 @@ mod command;
 mod depends;
 mod derive;
 mod explain;
+mod latches;
 mod limits;
 mod overrides;
 mod prepare;
@@ -20,6 +21,7 @@ mod restraints;
 mod run;
 mod skeleton;
 mod table;
+mod together;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -39,6 +41,7 @@ pub use restraints::{Restraint, restraints};
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;
 use table::{Cell, Tables};
+pub use together::{Line, Together};
 pub use topology::topology;
 
 /// A program on a grid, ready for any number of runs, on any number of threads.
@@ -55,6 +58,7 @@ pub struct Reference<'p> {
     failsafes: Failsafes<'p>,
     /// The rules that bound those by their device's own rows.
     own_bounds: OwnBounds,
+    latches: BTreeMap<RuleId, Take>,
     left_out: LeftOut,
 }
 
@@ -75,9 +79,14 @@ impl<'p> Reference<'p> {
         self.left_out.get(&relation).copied()
     }
 
-    /// The devices of an input or output.
+    /// The devices of an input or output. A named program has only those of a leased output that its `failsafe` rules cover.
     pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = &'p str> {
-        devices(self.program, &self.statics, relation)
+        devices(self.program, &self.statics, relation).filter(move |device| self.has(relation, device))
+    }
+
+    fn has(&self, relation: RelationId, device: &str) -> bool {
+        let covered = || self.failsafes.get(self.program.relations[relation].name.as_str());
+        self.program.name.is_main() || covered().is_none_or(|covered| covered.contains_key(device))
     }
 
     /// Before any schedule or state has bounded it.

@@ -123,6 +123,7 @@ impl<'p> Reference<'p> {
             scopes: OnceLock::new(),
             failsafes,
             own_bounds: program.own_bounds(),
+            latches: program.latches(),
             left_out,
         })
     }
@@ -221,7 +222,7 @@ fn refuse_faults_without_readings<'p>(
     refuse_failure(program, &derivation)
 }
 
-/// The `failsafe` rules must cover every device by themselves. The `bounds` then join them under the output's `take`.
+/// The `failsafe` rules of `main` must cover every device by themselves. The `bounds` then join them under the output's `take`.
 fn failsafes<'p>(
     program: &'p Program,
     statics: &Tables<'p>,
@@ -239,11 +240,12 @@ fn failsafes<'p>(
         let of_device = |device| {
             let value = |tables| choose(program, tables, output, device);
             match value(&declared).and(value(&derivation.tables)) {
-                Ok(value) => Ok((device, value)),
-                Err(why) => Err(no_failsafe(program, output, device, why)),
+                Ok(value) => Some(Ok((device, value))),
+                Err(Undecided::NoCandidate) if !program.name.is_main() => None,
+                Err(why) => Some(Err(no_failsafe(program, output, device, why))),
             }
         };
-        let sorted: Result<BTreeMap<_, _>, _> = devices(program, statics, output).map(of_device).collect();
+        let sorted: Result<BTreeMap<_, _>, _> = devices(program, statics, output).filter_map(of_device).collect();
         Ok((program.relations[output].name.as_str(), sorted?.into_iter().collect()))
     };
     let is_leased =

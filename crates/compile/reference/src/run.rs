@@ -1,11 +1,13 @@
 //! One run: from readings to rows, marks and setpoints.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
 use poletop_language::{Kind, Number, OwnBounds, Readings, RelationId, Row, Take};
 
 use crate::derive::{Derivation, Faulted};
+use crate::latches::Latched;
 use crate::table::{Cell, Tables};
 use crate::{Override, Reference, choose};
 
@@ -19,6 +21,8 @@ pub struct Run<'r, 'p> {
     pub(crate) marked: Vec<Option<u32>>,
     /// The same for missing readings alone, also by way of states. It is empty if no state passes them on.
     marked_through_states: Vec<Option<u32>>,
+    /// Empty if nothing is marked.
+    pub(crate) latched: BTreeMap<(RelationId, &'p str), Latched>,
     pub(crate) overrides: Vec<Override>,
 }
 
@@ -41,9 +45,15 @@ pub enum Source {
     Failsafe,
 }
 
+impl Source {
+    pub fn word(self) -> &'static str {
+        if self == Source::Rule { "rule" } else { "failsafe" }
+    }
+}
+
 impl fmt::Display for Source {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(if *self == Source::Rule { "rule" } else { "failsafe" })
+        f.write_str(self.word())
     }
 }
 
@@ -89,8 +99,9 @@ impl<'p> Reference<'p> {
             Mark::Missing { .. } => missing(mark),
         }));
         let marked_through_states = self.skeleton.spread_through_states(marks.iter().map(missing));
-        let (tables, overrides) = (derivation.tables, Vec::new());
-        Run { reference: self, tables, bounds, marks, marked, marked_through_states, overrides }
+        let (tables, (latched, overrides)) = (derivation.tables, Default::default());
+        let run = Run { reference: self, tables, bounds, marks, marked, marked_through_states, latched, overrides };
+        if run.marks.is_empty() { run } else { Run { latched: run.find_latched(), ..run } }
     }
 
     /// Runs the rules that bound fail-safes, on tables that have only readings and static rows.
@@ -121,7 +132,10 @@ impl<'p> Run<'_, 'p> {
         let relation = self.reference.program.relation_named(output)?;
         let (value, source) = match choose(self.reference.program, &self.tables, relation, device) {
             Ok(value) if self.mark(relation, device).is_none() => (value, Source::Rule),
-            _ => (self.failsafe(output, device)?, Source::Failsafe),
+            _ => match self.latch_in_force(relation, device) {
+                Some(latched) => (latched.value, Source::Rule),
+                None => (self.failsafe(output, device)?, Source::Failsafe),
+            },
         };
         Some(Setpoint { output, device, value: self.bounded(output, device, value), source })
     }
@@ -150,6 +164,13 @@ impl<'p> Run<'_, 'p> {
         let mut rows: Vec<Row> = rows.map(|row| row.iter().map(|cell| cell.value()).collect()).collect();
         rows.sort();
         rows
+    }
+
+    /// What holds a marked output tighter than its fail-safe, as the device's own rows bound that.
+    pub(crate) fn latch_in_force(&self, output: RelationId, device: &'p str) -> Option<Latched> {
+        let latched = *self.latched.get(&(output, device))?;
+        let failsafe = self.failsafe(&self.reference.program.relations[output].name, device)?;
+        (self.mark(output, device).is_some() && latched.is_tighter_than(failsafe)).then_some(latched)
     }
 
     /// A missing reading or a fault that this setpoint could depend on.

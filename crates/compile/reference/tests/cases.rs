@@ -35,6 +35,22 @@ fn every_case_matches_byte_for_byte() {
 }
 
 #[test]
+fn a_reading_is_missing_from_the_age_that_its_input_declares() {
+    let case = cases().join("slow-meters");
+    let limit_of_i1 = |voltage_s: &str, power_s: &str| {
+        let files = [
+            ("voltage", format!("bus,pu,age_s\nb1,1.06,{voltage_s}\n")),
+            ("power", format!("inverter,kw,age_s\ni1,4,{power_s}\n")),
+        ];
+        let readings = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
+        eval(&case.join("program.rules"), &case.join("grid"), &readings).map(|it| it.lines().nth(1).unwrap().to_owned())
+    };
+    assert_eq!(limit_of_i1("599", "9.9").unwrap(), "limit,i1,2.000000,rule");
+    assert_eq!([limit_of_i1("600", "").unwrap(), limit_of_i1("", "10").unwrap()], ["limit,i1,1.000000,failsafe"; 2]);
+    assert!(limit_of_i1("soon", "").unwrap_err().to_string().contains("`soon` is no value for `age_s`"));
+}
+
+#[test]
 fn every_refused_program_is_refused() {
     for program in entries(&cases().join("refused")) {
         let result = eval(&program, &cases().join("curtail/grid"), &Grid::default());

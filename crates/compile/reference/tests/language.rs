@@ -44,6 +44,14 @@ fn refused(rules: &str, reason: &str) {
 }
 
 #[test]
+fn with_no_take_a_candidate_that_needs_no_reading_bounds_no_failsafe() {
+    let rules = "out(B, -5) if bus(B, _, _, _). out(B, -5) if must(B, _).";
+    let values = |_: &Program, run: &Run| Vec::from_iter(run.setpoints().map(|it| it.value.to_f64()));
+    assert_eq!(run(rules, "- 1 1", "- - -", values).unwrap(), [-1.0, -5.0, -5.0]);
+    assert_eq!(run(&rules.replace("-5", "5"), "- 1 1", "- - -", values).unwrap(), [-1.0, 5.0, 5.0]);
+}
+
+#[test]
 fn a_missing_reading_reaches_only_what_could_depend_on_it() {
     let rules = "top(Z, max X) if must(B, X), bus(B, _, Z, _). out(B, X) if top(Z, X), bus(B, _, Z, _).";
     gives(rules, "- 5 7", "- - -", "- - 7");

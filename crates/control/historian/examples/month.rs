@@ -27,6 +27,7 @@ fn main() -> anyhow::Result<()> {
                 metered_s: 86_400.0 - 60.0 * random.f64(),
                 energy_kwh: 40.0 * random.f64(),
                 lost_kwh: Some(lost),
+                causes: poletop_historian::api::Causes([("program:main".into(), lost)].into()),
                 unassessed_kwh: Some(0.0),
                 failsafe_s: 10.0 * random.f64(),
             });

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::store::{DeviceRow, FeederRow, SetpointRow};
+pub use crate::store::{Causes, DeviceRow, FeederRow, SetpointRow};
 
 /// From `GET /historian/alarms`, and from `POST /historian/acknowledge`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -154,6 +154,9 @@ pub struct ReportRow {
     pub energy_kwh: f64,
     /// `None` if no inverter says what it could have produced.
     pub lost_kwh: Option<f64>,
+    /// They add up to that, with `unknown` for the rest.
+    #[serde(default)]
+    pub causes: Causes,
     /// The part of `energy_kwh` that was produced while the loss was not known.
     #[serde(default)]
     pub unassessed_kwh: f64,

@@ -1,4 +1,4 @@
-//! The historian's own copy of the program, the grid model and the facts, and the time for which each was in force.
+//! The historian's own copy of the programs, the grid model and the facts, and the time for which each was in force.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 
 use anyhow::{Result, anyhow};
 use poletop_inspect::api::{Cell, GridModel, Periods, Site, SiteState, Table};
-use poletop_language::{Grid, Kind, Program, Relation, Sheet};
+use poletop_language::{Grid, Kind, Program, Programs, Relation, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
 use poletop_plan::vocabulary::INVERTER;
@@ -34,10 +34,11 @@ const MOST_KEPT: usize = 6;
 /// One revision.
 pub struct Deployed {
     pub revision: u64,
+    /// The [overview](Programs::overview) of its programs.
     pub program: Program,
     /// With the facts in force.
     grid: Grid,
-    pub references: References,
+    pub programs: Vec<Runnable>,
     /// By gateway, the revision of the assignment that this revision gives it, as far as the keepers have said.
     assignments: RwLock<FxHashMap<String, u64>>,
     ceilings: FxHashMap<String, f64>,
@@ -45,6 +46,18 @@ pub struct Deployed {
     pub layout: Arc<Layout>,
     pub changes: Arc<Changes>,
     pub moves: Arc<Moves>,
+}
+
+/// One program, with the reference made ready for it.
+pub struct Runnable {
+    pub program: Program,
+    pub references: References,
+}
+
+impl Runnable {
+    fn after(earlier: &References, program: &Program, grid: &Grid) -> Result<Runnable> {
+        Ok(Runnable { program: program.clone(), references: earlier.then(program, grid, references::ROWS)? })
+    }
 }
 
 /// Oldest first.
@@ -61,14 +74,16 @@ struct Term {
 }
 
 impl Deployed {
-    pub fn new(revision: u64, program: Program, grid: &Grid) -> Result<Deployed> {
-        let prepare = || References::default().then(&program, grid, references::ROWS);
-        let (layout, references) = rayon::join(|| Layout::of(&program, grid), prepare);
+    pub fn new(revision: u64, programs: Programs, grid: &Grid) -> Result<Deployed> {
+        let prepare =
+            || programs.iter().map(|it| Runnable::after(&References::default(), it, grid)).collect::<Result<_>>();
+        let program = programs.overview();
+        let (layout, runnable) = rayon::join(|| Layout::of(&program, programs.with_topology(), grid), prepare);
         Ok(Deployed {
             revision,
             grid: grid.clone(),
             layout: Arc::new(layout?),
-            references: references?,
+            programs: runnable?,
             program,
             assignments: RwLock::default(),
             ceilings: ceilings(grid),
@@ -84,13 +99,21 @@ impl Deployed {
             grid.sheets.remove(&fact.name);
         }
         grid.sheets.extend(facts.sheets);
+        let with_topology = self.programs.iter().map(|it| &it.program).find(|it| it.topology.is_some());
         Ok(Deployed {
             revision,
             program: self.program.clone(),
-            references: self.references.then(&self.program, &grid, references::ROWS)?,
+            programs: self
+                .programs
+                .iter()
+                .map(|it| Runnable::after(&it.references, &it.program, &grid))
+                .collect::<Result<_>>()?,
             assignments: RwLock::default(),
             ceilings: ceilings(&grid),
-            layout: self.layout.switched(&self.program, &grid)?.map_or_else(|| self.layout.clone(), Arc::new),
+            layout: self
+                .layout
+                .switched(&self.program, with_topology, &grid)?
+                .map_or_else(|| self.layout.clone(), Arc::new),
             grid,
             changes: self.changes.clone(),
             moves: self.moves.clone(),
@@ -310,9 +333,9 @@ fn new_facts(client: &Client, known: &Deployed) -> Option<GridModel> {
 }
 
 fn fetch(client: &Client, model: GridModel) -> Result<Deployed> {
-    let text = client.program_at(model.revision)?;
-    let program = poletop_language::check(&text.name, &text.text).map_err(|errors| anyhow!("{errors}"))?;
-    Deployed::new(model.revision, program, &grid(model)?)
+    let checked: Result<_, _> = client.programs_at(model.revision)?.iter().map(|text| text.checked()).collect();
+    let programs = checked.and_then(Programs::link).map_err(|errors| anyhow!("{errors}"))?;
+    Deployed::new(model.revision, programs, &grid(model)?)
 }
 
 fn grid(model: GridModel) -> Result<Grid> {

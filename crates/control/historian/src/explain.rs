@@ -6,16 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
+use itertools::Itertools;
 use poletop_inspect::Prepared;
 use poletop_inspect::api::Variable;
-use poletop_language::{Kind, Number, Program, Readings, Relation, RelationId, RuleId};
+use poletop_language::{Kind, Number, Program, ProgramName, Readings, Relation, RelationId, RuleId};
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Spread};
 use poletop_protocol::report::is_clock;
 use poletop_reference::{Explanation, Reference};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::deployed::Deployed;
+use crate::deployed::{Deployed, Runnable};
 use crate::minute::Opened;
 use crate::store::SetpointRow;
 
@@ -77,8 +78,10 @@ struct Evidence<'a> {
     periods: FxHashMap<&'a str, Vec<&'a Opened<'a>>>,
 }
 
+/// Of one program.
 pub struct Replay<'d> {
-    deployed: &'d Deployed,
+    revision: u64,
+    its: &'d Runnable,
     at_the_end: Reasons,
     at_the_worst: Reasons,
     /// By rule, where it is, and its text.
@@ -105,10 +108,10 @@ impl<'a> Evidence<'a> {
         Evidence { deployed, unbuilt, periods }
     }
 
-    fn summaries(&self, gateway: &str) -> Summaries<'a> {
+    fn summaries(&self, program: &'a Program, gateway: &str) -> Summaries<'a> {
         let (mut all, periods) = (Summaries::default(), self.periods.get(gateway).into_iter().flatten());
         for (name, summary) in periods.flat_map(|it| it.inputs()) {
-            let mut inputs = self.deployed.program.inputs_known_as(&name.name);
+            let mut inputs = program.inputs_known_as(&name.name);
             if let Some((input, _)) = inputs.find(|(_, table)| **table == *name.device.table) {
                 all.entry((&input.name, &name.device.id)).or_default().push((name, summary));
             }
@@ -140,7 +143,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// With those that are lacking, surest first. An optional one that is known to have been missing is no lack.
-    fn readings(&self, prepared: &Prepared, moment: Moment) -> (Readings, Vec<Lacking>) {
+    fn readings(&self, prepared: &'a Prepared, moment: Moment) -> (Readings, Vec<Lacking>) {
         let (mut readings, mut lacking, mut by_gateway) = (Readings::default(), Vec::new(), FxHashMap::default());
         for (id, input) in prepared.program().relations.iter().enumerate() {
             let Kind::Input { optional } = input.kind else { continue };
@@ -148,7 +151,8 @@ impl<'a> Evidence<'a> {
             let table = self.deployed.table_of(&input.name);
             for device in prepared.model().devices(prepared.program(), id) {
                 let gateway = &self.deployed.place(table, device).gateway;
-                let summaries = by_gateway.entry(gateway).or_insert_with(|| self.summaries(gateway));
+                let summaries =
+                    by_gateway.entry(gateway).or_insert_with(|| self.summaries(prepared.program(), gateway));
                 match self.reading(input, device, (gateway, summaries), moment) {
                     Ok(values) => _ = by_device.insert(device.clone(), values),
                     Err(Lack::Missing | Lack::CutOff) if optional => {}
@@ -162,8 +166,7 @@ impl<'a> Evidence<'a> {
         (readings, lacking)
     }
 
-    fn reasons(&self, moment: Moment) -> Reasons {
-        let Deployed { program, references, .. } = self.deployed;
+    fn reasons(&self, Runnable { program, references }: &'a Runnable, moment: Moment) -> Reasons {
         let outputs = Vec::from_iter((0..program.relations.len()).filter(|&id| program.relations[id].has_setpoints()));
         let wanted = references.par_iter().filter(|it| moment == Moment::End || self.had_a_failsafe_in(it, &outputs));
         let mut found: Vec<_> = wanted.map(|prepared| self.reasons_in(prepared, &outputs, moment)).collect();
@@ -186,7 +189,7 @@ impl<'a> Evidence<'a> {
     }
 
     /// For each of these outputs, by device. A later reason for the same device replaces an earlier.
-    fn reasons_in(&self, prepared: &Prepared, outputs: &[RelationId], moment: Moment) -> Vec<Vec<(String, Reason)>> {
+    fn reasons_in(&self, prepared: &'a Prepared, outputs: &[RelationId], moment: Moment) -> Vec<Vec<(String, Reason)>> {
         let (readings, lacking) = self.readings(prepared, moment);
         prepared.with_reference(|reference| {
             let run = reference.evaluate(&readings);
@@ -237,19 +240,32 @@ fn devices_that_lack(reference: &Reference, output: RelationId, lacking: &[Lacki
 }
 
 impl<'d> Replay<'d> {
-    /// `unbuilt` are the gateways that are taken not to exist, so that their readings were missing.
-    pub fn of(deployed: &'d Deployed, opened: &[Opened], unbuilt: &FxHashSet<&str>) -> Replay<'d> {
-        let evidence = Evidence::new(deployed, opened, unbuilt);
-        let at_the_worst =
-            if opened.par_iter().any(had_failsafe) { evidence.reasons(Moment::Worst) } else { Reasons::new() };
-        let quotes = (0..deployed.program.rules.len()).map(|rule| quote(&deployed.program, rule)).collect();
-        let inputs = vec![OnceLock::new(); deployed.program.rules.len()];
-        Replay { deployed, at_the_end: evidence.reasons(Moment::End), at_the_worst, quotes, inputs }
+    /// One for each program. `unbuilt` are the gateways that are taken not to exist, so that their readings were missing.
+    pub fn of_each(deployed: &'d Deployed, opened: &[Opened], unbuilt: &FxHashSet<&str>) -> Vec<Replay<'d>> {
+        let (evidence, had_failsafes) = (Evidence::new(deployed, opened, unbuilt), opened.par_iter().any(had_failsafe));
+        let replay = |its: &'d Runnable| Replay {
+            revision: deployed.revision,
+            its,
+            at_the_end: evidence.reasons(its, Moment::End),
+            at_the_worst: if had_failsafes { evidence.reasons(its, Moment::Worst) } else { Reasons::new() },
+            quotes: (0..its.program.rules.len()).map(|rule| quote(&its.program, rule)).collect(),
+            inputs: vec![OnceLock::new(); its.program.rules.len()],
+        };
+        deployed.programs.iter().map(replay).collect()
+    }
+
+    /// That of the program with this name, or else of the only one that sets the output.
+    pub fn deciding<'r>(all: &'r [Replay<'d>], output: &str, program: Option<&ProgramName>) -> Option<&'r Replay<'d>> {
+        let is_it = |it: &&Replay| match program {
+            Some(name) => it.its.program.name == *name,
+            None => all.len() == 1 || it.its.program.output(output).is_some(),
+        };
+        all.iter().filter(is_it).exactly_one().ok()
     }
 
     /// Why the rules gave this setpoint no value, in words.
     fn cause(&self, row: &SetpointRow) -> Option<String> {
-        let Deployed { program, references, .. } = self.deployed;
+        let Runnable { program, references } = self.its;
         if let Some(why) = program.relation_named(&row.output).and_then(|id| references.why_unknown(id)) {
             return Some(format!("{UNTRUSTED}. Why is not known, since {why}"));
         }
@@ -262,7 +278,7 @@ impl<'d> Replay<'d> {
 
     /// `None` if it explains no fail-safe.
     fn describe(&self, reason: &Reason) -> Option<String> {
-        let relations = &self.deployed.program.relations;
+        let relations = &self.its.program.relations;
         let missing =
             |input: RelationId, device: &str| format!("the {} of {device} was missing", relations[input].name);
         Some(match reason {
@@ -313,15 +329,16 @@ fn find<'r>(all: &'r Reasons, row: &SetpointRow) -> Option<&'r Reason> {
     all.get(&row.output)?.get(&row.device)
 }
 
-/// Fills in the rule, if one was in control at the end, and the cause of any time that it was not.
-pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Option<&Replay>) {
-    row.revision = replay.map(|replay| replay.deployed.revision as i64);
+/// Fills in the rule, if one was in control at the end, and the cause of any time that it was not. The replays are of
+/// the programs whose claims had won at the end, and in fail-safe.
+pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, [replay, failed]: [Option<&Replay>; 2]) {
+    row.revision = replay.or(failed).map(|replay| replay.revision as i64);
     if let Some(replay) = replay.filter(|_| summary.last.1 == Control::Rule)
         && let Some(Reason::Rule { rule, value, variables }) = find(&replay.at_the_end, row)
     {
         let (place, text) = replay.quotes[*rule].clone();
         row.variables.clone_from(variables);
-        row.rule_inputs = Some(replay.inputs[*rule].get_or_init(|| inputs_of(&replay.deployed.program, *rule)).clone());
+        row.rule_inputs = Some(replay.inputs[*rule].get_or_init(|| inputs_of(&replay.its.program, *rule)).clone());
         (row.rule, row.rule_text, row.rule_value) = (Some(place), Some(text), Some(value.to_f64()));
     }
     let troubles = [Control::Failsafe, Control::Lapsed].map(|it| (summary.ms[it as usize], it));
@@ -329,7 +346,13 @@ pub fn add_reasons(row: &mut SetpointRow, summary: &OutputSummary, replay: Optio
         troubles.into_iter().filter(|&(ms, _)| ms > 0).max_by_key(|&(ms, _)| ms).map(|(_, longest)| match longest {
             Control::Lapsed => "no fresh answer reached its gateway".to_owned(),
             _ => {
-                replay.and_then(|it| it.cause(row)).unwrap_or(format!("{UNTRUSTED}, as when it is cut off or starting"))
+                let named = |it: &Replay, cause| match it.its.program.name.is_main() {
+                    true => cause,
+                    false => format!("{cause}, in the program {}", it.its.program.name),
+                };
+                failed
+                    .and_then(|it| Some(named(it, it.cause(row)?)))
+                    .unwrap_or(format!("{UNTRUSTED}, as when it is cut off or starting"))
             }
         });
 }

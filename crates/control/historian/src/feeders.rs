@@ -27,6 +27,8 @@ pub struct Figures {
     pub failsafes: Vec<String>,
     /// False if each of those is only presumed to be, since its gateway is not heard.
     pub has_a_known_failsafe: bool,
+    /// Whether one that is not heard may still have its last value, under a long lease.
+    pub may_have_a_lease: bool,
     /// Devices with an output that cannot be written, so that what they hold is not known.
     pub unwritten: Vec<String>,
     /// Whether some gateway is not heard, so that there may be more of those.
@@ -93,6 +95,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
                 figures.failsafes.push(id.to_owned());
                 figures.has_a_known_failsafe |= source != "presumed";
                 figures.has_a_presumed_failsafe |= source == "presumed";
+                figures.may_have_a_lease |= source == "presumed" && !matches!(row.get(1), Some(Cell::Number(_)));
             }
             if table.name != LIMIT {
                 continue;

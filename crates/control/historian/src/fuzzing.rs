@@ -14,7 +14,7 @@ use crate::store::Time;
 
 /// Gives a function that takes a page from this gateway. It is read as the historian's own copy of some pages too.
 pub fn as_a_gateway(name: &'static str, program: Program, grid: &Grid) -> impl Fn(&[u8]) + use<> {
-    let deployed = Deployed::new(1, program, grid).expect("the program fits the grid");
+    let deployed = Deployed::new(1, program.into(), grid).expect("the program fits the grid");
     move |bytes| {
         let ask = |_: &_| Ok(Periods { pages: [(name.to_owned(), hex::encode(bytes))].into(), ..Periods::default() });
         let now = (1_800_000_000_000, 60);

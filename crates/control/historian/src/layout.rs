@@ -23,13 +23,14 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub fn of(program: &Program, grid: &Grid) -> Result<Layout> {
+    /// `program` is the overview.
+    pub fn of(program: &Program, with_topology: Option<&Program>, grid: &Grid) -> Result<Layout> {
         let seat = || -> Result<_, Diagnostics> {
             let model = Model::bind(program, grid)?;
             let tables = BTreeSet::from_iter(program.relations.iter().filter_map(|it| it.device_table()));
             Ok((sites_of_rows(program, &model, grid, tables)?, model))
         };
-        let (seated, places) = rayon::join(seat, || places(program, grid));
+        let (seated, places) = rayon::join(seat, || places(program, with_topology, grid));
         let places = places?;
         let (sites, model) = seated.map_err(|errors| anyhow!("{errors}"))?;
         let mut gateways = Vec::new();
@@ -54,8 +55,9 @@ impl Layout {
     }
 
     /// Under other facts. `None` if they move no device to another feeder.
-    pub fn switched(&self, program: &Program, grid: &Grid) -> Result<Option<Layout>> {
-        let places = program.topology.map(|_| places(program, grid)).transpose()?.filter(|it| *it != self.places);
+    pub fn switched(&self, program: &Program, with_topology: Option<&Program>, grid: &Grid) -> Result<Option<Layout>> {
+        let places =
+            with_topology.map(|_| places(program, with_topology, grid)).transpose()?.filter(|it| *it != self.places);
         Ok(places.map(|places| Layout { places, ..self.clone() }))
     }
 }
@@ -68,8 +70,9 @@ pub fn number(sheet: &Sheet, row: usize, column: &str) -> Option<f64> {
     cell(sheet, row, column)?.trim_ascii().parse().ok()
 }
 
-fn places(program: &Program, grid: &Grid) -> Result<Places> {
-    let topology = poletop_reference::topology(program, grid).map_err(|errors| anyhow!("{errors}"))?;
+fn places(program: &Program, with_topology: Option<&Program>, grid: &Grid) -> Result<Places> {
+    let topology =
+        poletop_reference::topology(with_topology.unwrap_or(program), grid).map_err(|errors| anyhow!("{errors}"))?;
     let (feeders, gateways) = (Feeders::new(program, grid, &topology), Gateways::of(grid));
     let of_table = |(table, sheet): (&String, &Arc<Sheet>)| {
         let place = |row| {

@@ -106,8 +106,8 @@ impl Historian {
     pub fn start(options: Options, profile: Profile) -> Result<Historian> {
         let identity = profile.credentials.identity();
         ensure!(
-            identity.role.access() >= Some(Access::Operate),
-            "a historian needs the role operate, and this is {identity}"
+            identity.has_in_full(Access::Operate),
+            "a historian needs the role operate with no limits, and this is {identity}"
         );
         ensure!(options.period_s > 0 && 60 % options.period_s == 0, "a period must divide a minute, as 10s or 60s do");
         let (folder, credentials) = (options.folder.clone(), profile.credentials.clone());

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use poletop_language::{Number, Relation};
+use poletop_plan::ProgramName;
 use poletop_plan::vocabulary::{AVAILABLE_KW, BUS, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
-use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
+use poletop_protocol::history::{Cause, Control, InputName, InputSummary, OutputSummary, Page, Period, Spell, Spread};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::deployed::Deployed;
 use crate::explain::{self, Replay};
 use crate::places::{self, Places};
-use crate::store::{Batch, DeviceRow, FeederRow, SetpointRow, Time};
+use crate::store::{Batch, Causes, DeviceRow, FeederRow, SetpointRow, Time};
 
 /// The rows of so many periods are made on one core.
 const PERIODS_IN_A_RUN: usize = 512;
@@ -72,6 +73,45 @@ impl<'c> Opened<'c> {
         let its = self.period.overrides.iter().filter(|it| it.outputs.contains(&summary.output));
         let each = its.map(|it| format!("{:?}, by {}, because {:?}", it.name, it.owner.escape_debug(), it.reason));
         each.reduce(|all, next| format!("{all}, and {next}"))
+    }
+
+    /// Each that decided the output, with whether it did so at the end.
+    fn causes(&self, summary: &OutputSummary) -> impl Iterator<Item = (&Cause, bool)> {
+        let place = |outputs: &[(u32, bool)]| outputs.binary_search_by_key(&summary.output, |it| it.0).ok();
+        self.period.causes.iter().filter_map(move |it| Some((&it.cause, it.outputs[place(&it.outputs)?].1)))
+    }
+
+    /// The program whose claim had won at the end, and one whose fail-safe did at any time.
+    fn programs(&self, summary: &OutputSummary) -> [Option<&ProgramName>; 2] {
+        let last = self.causes(summary).find_map(|(cause, is_last)| match cause {
+            Cause::Rules(program) | Cause::Failsafe(program) if is_last => Some(program),
+            _ => None,
+        });
+        let failed = self.causes(summary).filter_map(|(cause, is_last)| match cause {
+            Cause::Failsafe(program) => Some((is_last, program)),
+            _ => None,
+        });
+        [last, failed.max().map(|(_, program)| program)]
+    }
+
+    /// What the device's limit withheld, shared out by what it fell short by under each cause.
+    fn losses_by_cause(&self, (table, id): (&str, &str), device: &Device) -> Causes {
+        let Some((&(_, limit), lost_kwh)) = device.outputs.iter().find(|it| it.0 == LIMIT).zip(device.lost_kwh(true))
+        else {
+            return Causes::default();
+        };
+        let shortfall = |spell: &Spell| {
+            let name = self.source.page.inputs.get(spell.input as usize)?;
+            (*name.name == *POWER && (&*name.device.table, &*name.device.id) == (table, id)).then_some(())?;
+            let mean = |column| Some(spell.means.get(name.columns.iter().position(|it| &**it == column)?)?.to_f64());
+            Some((mean(AVAILABLE_KW)? - mean(KW)?.max(0.0)) * seconds(spell.covered_ms))
+        };
+        let spells = self.period.causes.iter().flat_map(|it| it.readings.iter().map(|spell| (&it.cause, spell)));
+        let mut weights = Vec::from_iter(spells.filter_map(|(cause, spell)| Some((cause, shortfall(spell)?.max(0.0)))));
+        if weights.is_empty() {
+            weights.extend(self.causes(limit).filter(|&(_, is_last)| is_last).map(|(cause, _)| (cause, 1.0)));
+        }
+        Causes::sharing(lost_kwh, &weights)
     }
 
     /// The table and id of each of its devices, some of them twice.
@@ -146,12 +186,13 @@ impl Device<'_> {
     }
 
     /// What it draws is not lost. Nor is more lost than its lowest limit could withhold, if no other setpoint holds it back: the
-    /// rest went elsewhere, as into a battery of its own.
-    fn lost_kwh(&self) -> Option<f64> {
+    /// rest went elsewhere, as into a battery of its own. With `by_the_limit`, what other setpoints may have cost is left out.
+    fn lost_kwh(&self, by_the_limit: bool) -> Option<f64> {
         let is_known = |it: &OutputSummary| it.ms[Control::Unwritten.place()] == 0;
         let is_idle = |it: &OutputSummary| is_known(it) && [it.values.least, it.values.most] == [Number::ZERO; 2];
         let (limits, others): (Vec<_>, Vec<_>) = self.outputs.iter().copied().partition(|(name, _)| *name == LIMIT);
-        let limit = limits.first().filter(|(_, it)| is_known(it) && others.iter().all(|(_, it)| is_idle(it)));
+        let limit =
+            limits.first().filter(|(_, it)| is_known(it) && (by_the_limit || others.iter().all(|(_, it)| is_idle(it))));
         let available = self.spreads(POWER, [AVAILABLE_KW]).into_iter().map(|([it], _)| it.most).max()?;
         let most_kw = limit.map_or(f64::INFINITY, |(_, it)| available.to_f64() - it.values.least.to_f64());
         let lost_kw = |[kw, available]: [f64; 2]| (available - kw.max(0.0)).min(most_kw).max(0.0);
@@ -200,7 +241,11 @@ impl Metered {
         let left = (ended - began - by_others).max(0.0);
         if by_others > 0.0 && row.metered_s > left {
             let energies = [&mut row.energy_kwh, &mut row.lost_kwh, &mut row.unassessed_kwh, &mut row.drawn_kwh];
-            energies.into_iter().flatten().for_each(|kwh| *kwh *= left / row.metered_s);
+            energies
+                .into_iter()
+                .flatten()
+                .chain(row.causes.0.values_mut())
+                .for_each(|kwh| *kwh *= left / row.metered_s);
             row.metered_s = left;
         }
         self.add(row);
@@ -229,7 +274,7 @@ pub fn rows(
     }
     let end = opened.iter().filter(|it| it.source.is_aligned).map(Opened::end).min().unwrap_or(time);
     let places = in_force.map_or_else(|| newest.places_at(end), |deployed| Cow::Borrowed(&deployed.layout.places));
-    let replay = in_force.map(|deployed| Replay::of(deployed, &opened, unbuilt));
+    let replay = in_force.map(|deployed| Replay::of_each(deployed, &opened, unbuilt));
     // A gateway can have two periods in a minute as it learns the time, and its power must not be counted twice.
     let last_periods: FxHashMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
 
@@ -237,7 +282,7 @@ pub fn rows(
         let mut batch = Batch::default();
         for opened in run {
             let was_obeyed = deployed.had_reached(&opened.source.gateway, opened.period.revision.0);
-            let replay = replay.as_ref().filter(|_| opened.source.is_aligned && was_obeyed);
+            let replay = replay.as_deref().filter(|_| opened.source.is_aligned && was_obeyed);
             let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
             add_rows(&mut batch, time, opened, (&places, deployed), replay, is_last, metered.as_deref_mut());
         }
@@ -289,7 +334,7 @@ fn add_rows(
     time: Time,
     opened: &Opened,
     (places, deployed): (&Places, &Deployed),
-    replay: Option<&Replay>,
+    replays: Option<&[Replay]>,
     is_last: bool,
     mut metered: Option<&mut Metered>,
 ) {
@@ -311,7 +356,8 @@ fn add_rows(
             feeder: place.feeder.as_deref().map(str::to_owned),
             metered_s: metered_s.unwrap_or(0.0),
             energy_kwh,
-            lost_kwh: device.lost_kwh(),
+            lost_kwh: device.lost_kwh(false),
+            causes: opened.losses_by_cause((table, id), device),
             drawn_kwh: drawn.map(|(kwh, _)| kwh),
             unassessed_kwh: energy_kwh.map(|kwh| kwh - assessed_kwh),
             lowest_pu: voltages.map(|(lowest, _)| lowest),
@@ -325,13 +371,15 @@ fn add_rows(
         let mut limit_kw = None;
         for &(output, summary) in &device.outputs {
             let (override_s, overridden_by) = (opened.overridden_s(summary), opened.overridden_by(summary));
+            let programs = opened.programs(summary);
             let mut setpoint = SetpointRow {
+                program: programs[0].map(ToString::to_string),
                 override_s,
                 overridden_by,
                 rated_kw: place.rated_kw,
                 ..setpoint_row(&row, output, summary)
             };
-            explain::add_reasons(&mut setpoint, summary, replay);
+            explain::add_reasons(&mut setpoint, summary, programs.map(|it| Replay::deciding(replays?, output, it)));
             setpoint.cause = opened.held_back(summary).or(setpoint.cause);
             limit_kw = limit_kw.or(setpoint.mean.filter(|_| output == LIMIT));
             batch.setpoints.push(setpoint);

@@ -128,7 +128,11 @@ pub fn sentence(row: &SetpointRow) -> String {
     let agrees = |gives: f64| is_a_limit(gives) && (gives - value).abs() <= NEAR_SHARE * rated;
     let rule = row.rule.as_ref().filter(|_| is_a_limit(*value) && row.rule_value.is_some_and(agrees));
     let ignores_voltage = rule.and(row.rule_inputs.as_ref()).is_some_and(|all| !all.split(' ').contains(&VOLTAGE));
+    let named = row.program.as_ref().filter(|&name| name != "main" && is_a_limit(*value));
     let why = match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu), rule) {
+        _ if let Some(program) = named => {
+            format!(" by the program {program}{}", rule.map(|rule| format!(", at {rule}")).unwrap_or_default())
+        }
         (Some(bus), Some((pu, ceiling)), _) if pu > ceiling - NEAR_PU && !ignores_voltage => {
             let how = if pu > ceiling { "over" } else { "close to" };
             format!(", while bus {bus} reached {pu:.3} pu, {how} its limit of {ceiling}")
@@ -181,6 +185,7 @@ pub fn report(store: &Store, query: &ReportQuery, now: Time) -> Result<Report> {
             customers,
             energy_kwh: sum.energy_kwh,
             lost_kwh: sum.lost_kwh,
+            causes: sum.causes.adding_up_to(sum.lost_kwh.unwrap_or(0.0)),
             unassessed_kwh: sum.unassessed_kwh.unwrap_or(0.0),
             drawn_kwh: sum.drawn_kwh.unwrap_or(0.0),
             failsafe_h: sum.failsafe_s / 3_600.0,

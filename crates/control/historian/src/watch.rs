@@ -147,8 +147,12 @@ fn look(
     findings: &mut Findings,
 ) -> Result<BTreeMap<Arc<str>, Figures>> {
     let deployed = shared.deployments.refresh(&shared.client, &shared.store, status, asked_ms)?;
-    let views = deployed.program.relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
-    let (ids, names): (Vec<_>, Vec<_>) = views.map(|(id, view)| (id, view.name.as_str())).unzip();
+    let views = deployed.programs.iter().flat_map(|it| {
+        let views = it.program.relations.iter().enumerate().filter(|(_, view)| view.role == Role::Alarm);
+        views.map(move |(id, view)| ((it, id), poletop_inspect::full_name(&it.program, view)))
+    });
+    let (ids, names): (Vec<_>, Vec<_>) = views.unzip();
+    let names = Vec::from_iter(names.iter().map(String::as_str));
     let (sites, devices, views) = std::thread::scope(|threads| {
         let (sites, devices) = (threads.spawn(|| client.troubled_sites()), threads.spawn(|| client.all_devices()));
         let views = ask_for_views(&names, |name| Ok(client.rows(name, &[])?), || client.status().is_ok());

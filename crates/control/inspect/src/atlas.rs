@@ -6,8 +6,10 @@ use std::sync::{Arc, OnceLock};
 use poletop_controller::inspect::{Checkup, Reply, SiteSurvey, Survey};
 use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
 use poletop_language::feeders::Topology;
-use poletop_language::{Diagnostics, Grid, Program};
-use poletop_plan::{Contact, Input, Label, NodeId, OutputKind, Part, PlanName, Revision, SealedSlice, SiteId, Slice};
+use poletop_language::{Diagnostics, Grid, Number, Program, Programs};
+use poletop_plan::{
+    Contact, Input, Label, NodeId, OutputKind, Part, PlanName, ProgramName, Revision, SealedSlice, SiteId, Slice,
+};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -26,8 +28,10 @@ pub struct Atlas {
     pub revision: Revision,
     /// See [`Snapshot::copy`].
     pub copy: u64,
+    pub programs: Programs,
+    /// Their [overview](Programs::overview).
     pub program: Program,
-    /// Those of its outputs whose fail-safes a schedule or a state bounds.
+    /// Those of their outputs whose fail-safes a schedule or a state bounds.
     pub outputs_with_own_bounds: FxHashSet<String>,
     pub sites: Vec<Site>,
     /// How many of them are not hubs.
@@ -44,7 +48,7 @@ pub struct Atlas {
     topology: OnceLock<Result<Topology, Diagnostics>>,
     snapshot: Option<Snapshot>,
     unwritable: OnceLock<FxHashSet<Port>>,
-    /// The outputs that an earlier program set, and that nothing writes now.
+    /// The outputs that were set earlier, and that nothing writes now, if only at some devices.
     pub dropped: Vec<Arc<DroppedOutput>>,
 }
 
@@ -71,8 +75,9 @@ pub struct Gateway {
     pub outputs: Vec<Output>,
 }
 
-/// One output or state of one device.
+/// One output or state of one device, as the first program that sets it has it.
 pub struct Output {
+    pub program: ProgramName,
     pub port: Port,
     pub kind: OutputKind,
     pub plan: PlanName,
@@ -80,6 +85,8 @@ pub struct Output {
     pub revision: Revision,
     /// Of the part that its gateway hangs on.
     pub position: Position,
+    /// The same, for each other program that sets it.
+    pub others: Vec<Output>,
 }
 
 impl Site {
@@ -130,6 +137,8 @@ impl Gateway {
             let gateway = gateways.entry(NodeId::of(&leaf.name)).or_insert_with(|| idle(leaf.name.clone()));
             gateway.inputs.extend(leaf.inputs.iter().map(|input| (input.clone(), input.is_optional)));
             gateway.outputs.extend(leaf.outputs.iter().map(|it| Output {
+                program: part.program.clone(),
+                others: Vec::new(),
                 port: (it.name.clone(), it.device.id.clone()),
                 kind: it.kind.clone(),
                 plan: part.plan,
@@ -137,11 +146,43 @@ impl Gateway {
                 position: part.position,
             }));
         }
+        if parts.iter().any(|part| part.program != parts[0].program) {
+            gateways.values_mut().for_each(Gateway::join_programs);
+        }
         gateways.into_values().collect()
+    }
+
+    /// Leaves one entry for each port and each reading, however many programs have it.
+    fn join_programs(&mut self) {
+        self.outputs.sort_by(|one, other| (&one.port, &one.program).cmp(&(&other.port, &other.program)));
+        for output in std::mem::take(&mut self.outputs) {
+            match self.outputs.last_mut().filter(|first| first.port == output.port) {
+                Some(first) => first.others.push(output),
+                None => self.outputs.push(output),
+            }
+        }
+        self.inputs.sort_by_key(|(it, is_optional)| (it.name.clone(), it.device.clone(), *is_optional));
+        self.inputs.dedup_by(|(one, _), (other, _)| (&one.name, &one.device) == (&other.name, &other.device));
     }
 }
 
 impl Output {
+    /// One for each program.
+    pub fn claims(&self) -> impl Iterator<Item = &Output> {
+        [self].into_iter().chain(&self.others)
+    }
+
+    /// The tightest of all its programs'.
+    pub fn failsafe(&self) -> Option<Number> {
+        let OutputKind::Leased { take: Some(take), .. } = self.kind else { return self.kind.failsafe() };
+        self.claims().filter_map(|it| it.kind.failsafe()).reduce(|a, b| if take.prefers(b, a) { b } else { a })
+    }
+
+    /// At which the plan of any of its programs last changed.
+    pub fn latest_revision(&self) -> Revision {
+        self.others.iter().map(|it| it.revision).fold(self.revision, Revision::max)
+    }
+
     pub fn is_state(&self) -> bool {
         matches!(self.kind, OutputKind::State(_))
     }
@@ -149,11 +190,11 @@ impl Output {
 
 impl Atlas {
     pub fn prepare(snapshot: &Snapshot, earlier: Option<&Atlas>) -> Result<Atlas, Diagnostics> {
-        let (program, grid) = snapshot.as_deployed()?;
+        let (grid, programs) = (snapshot.as_deployed()?.1, snapshot.programs().linked()?.programs.clone());
         let mut atlas = Atlas {
             copy: snapshot.copy,
             snapshot: Some(snapshot.clone()),
-            ..Atlas::new(snapshot.revision, program, grid, snapshot.slices()?)
+            ..Atlas::new(snapshot.revision, programs, grid, snapshot.slices()?)
         };
         for site in &mut atlas.sites {
             let before = earlier.and_then(|earlier| earlier.site_of(site.label.site.home()));
@@ -165,7 +206,7 @@ impl Atlas {
         Ok(atlas)
     }
 
-    pub fn new(revision: Revision, program: Program, deployed: Grid, slices: Vec<SealedSlice>) -> Atlas {
+    pub fn new(revision: Revision, programs: Programs, deployed: Grid, slices: Vec<SealedSlice>) -> Atlas {
         let homes = homes(&deployed).unwrap_or_default();
         let place = |sealed: SealedSlice| {
             let hub = || {
@@ -185,8 +226,13 @@ impl Atlas {
         Atlas {
             revision,
             copy: 0,
-            outputs_with_own_bounds: program.outputs_with_own_bounds().map(str::to_owned).collect(),
-            program,
+            outputs_with_own_bounds: programs
+                .iter()
+                .flat_map(Program::outputs_with_own_bounds)
+                .map(str::to_owned)
+                .collect(),
+            program: programs.overview(),
+            programs,
             controllers: homes.len(),
             by_id: sites.iter().map(|site| site.label.site).zip(0..).collect(),
             sites,
@@ -208,18 +254,24 @@ impl Atlas {
 
     /// A device that has since left the grid model is left out. One whose site has left is shown with the first.
     fn add_dropped(&mut self, output: &Arc<DroppedOutput>) {
-        if self.program.relations.iter().any(|it| it.has_setpoints() && it.name == output.name) {
+        let setters = Vec::from_iter(self.programs.iter().filter(|it| it.output(&output.name).is_some()));
+        if setters.iter().any(|it| it.name.is_main()) {
             return;
         }
+        let sites = (0..self.sites.len()).take_while(|_| !setters.is_empty());
+        let planned = self.outputs(sites).filter(|(.., it)| *it.port.0 == output.name);
+        let claimed = FxHashSet::from_iter(planned.map(|(.., it)| it.port.1.clone()));
         let Some((sheet, id)) = self.deployed.sheets.get(&output.table).and_then(|it| Some((it, it.column("id")?)))
         else {
             return;
         };
         let present: FxHashSet<&str> = (0..sheet.row_count()).map(|row| sheet.cell(row, id)).collect();
         let name: Arc<str> = output.name.as_str().into();
-        for device in output.devices.iter().filter(|device| present.contains(&*device.id)) {
+        for device in
+            output.devices.iter().filter(|device| present.contains(&*device.id) && !claimed.contains(&device.id))
+        {
             let (value, site) = (device.failsafe.to_f64(), self.index_of(device.site).unwrap_or(0));
-            let setpoint = Setpoint { value, source: Source::Dropped, version: 0, revision: output.since.0 };
+            let setpoint = Setpoint { value, source: Source::Dropped, version: 0, revision: device.since.0 };
             self.sites[site].dropped.push(((name.clone(), device.id.clone()), setpoint));
         }
         self.dropped.push(output.clone());
@@ -253,8 +305,8 @@ impl Atlas {
 
     /// With the facts in force.
     pub fn topology(&self) -> Result<&Topology, Diagnostics> {
-        let run = || match self.program.topology {
-            Some(_) => poletop_reference::topology(&self.program, self.whole_grid()?),
+        let run = || match self.programs.with_topology() {
+            Some(program) => poletop_reference::topology(program, self.whole_grid()?),
             None => Ok(Topology::default()),
         };
         self.topology.get_or_init(run).as_ref().map_err(Diagnostics::clone)
@@ -289,6 +341,7 @@ impl Atlas {
                     is_computing,
                     silent: Vec::new(),
                     refused: Vec::new(),
+                    behind: Vec::new(),
                     is_well,
                 }
             };

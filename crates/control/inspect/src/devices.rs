@@ -40,8 +40,9 @@ impl<'w> Watched<'w> {
 impl Inspector {
     /// `of` is `TABLE:ID`. With `undeclared`, the program's own readings are followed by those that are [watched](crate::watched).
     pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
-        let world = match of.and_then(|of| of.split_once(':')).filter(|_| !undeclared) {
-            Some((table, id)) => self.world_around(snapshot, [(table, vec![id])])?,
+        let atlas = self.atlas(snapshot)?;
+        let world = match of.and_then(|of| of.split_once(':')).filter(|_| !undeclared && atlas.programs.len() == 1) {
+            Some((table, id)) => self.world_around(&atlas, &atlas.program, [(table, vec![id])])?,
             None => self.world(snapshot)?,
         };
         let (in_force, program) = (&world.in_force, world.in_force.program());
@@ -80,7 +81,11 @@ impl Inspector {
         let readings = those(|it| it.kind.is_input()).map(|id| readings_table(program, id, picture, devices, &live));
         let setpoints = those(|it| it.kind.is_output() && it.has_setpoints())
             .map(|id| setpoints_table(program, id, picture, devices));
-        let dropped = atlas.dropped.iter().map(|it| dropped_table(picture, it, false, |id| is_wanted(&it.table, id)).0);
+        let dropped = atlas
+            .dropped
+            .iter()
+            .filter(|it| program.output(&it.name).is_none())
+            .map(|it| dropped_table(picture, it, false, |id| is_wanted(&it.table, id)).0);
         let table_of = |it: &Relation| Some((it.name.clone(), program.relations[it.device_table()?].name.clone()));
         let tables =
             program.relations.iter().filter(|it| it.has_setpoints() || it.kind.is_input()).filter_map(table_of);

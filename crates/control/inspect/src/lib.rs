@@ -15,6 +15,7 @@ mod excerpts;
 mod feeders;
 mod idle;
 mod keys;
+mod naming;
 mod outgrown;
 mod periods;
 mod post;
@@ -27,6 +28,7 @@ mod scope;
 mod selection;
 mod setpoints;
 mod shadow;
+mod sides;
 mod sites;
 mod survey;
 mod tables;
@@ -39,11 +41,12 @@ mod world;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-pub use drafts::{check, deploys, program_at};
+pub use drafts::{check, deploys, programs_at};
+pub use naming::full_name;
 pub use poletop_compiler::{Pieces, sites_of_rows};
 pub use poletop_controller::inspect::Errand;
 use poletop_keeper::{Bounds, Snapshot};
-use poletop_language::Diagnostics;
+use poletop_language::{Diagnostics, Program};
 use poletop_plan::NodeId;
 pub use post::Mailbox;
 pub use world::Prepared;
@@ -58,8 +61,10 @@ pub struct Inspector {
     post: Post,
     surveys: Surveys,
     atlas: Mutex<Option<Arc<Atlas>>>,
-    world: Mutex<Option<Arc<World>>>,
-    excerpts: Mutex<Excerpts>,
+    /// All of one atlas.
+    worlds: Mutex<Vec<Arc<World>>>,
+    excerpts: Mutex<Vec<Excerpts>>,
+    last_shadow: Mutex<sides::LastShadow>,
     census: Mutex<Option<Arc<Census>>>,
     /// Those of the last question. They change with no revision.
     overrides: Mutex<Arc<Bounds>>,
@@ -90,11 +95,8 @@ impl Inspector {
     /// `me` is the controller on this board. `send` is to give it the errands, and its replies go in the mailbox.
     pub fn new(me: NodeId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
         let (post, mailbox) = Post::new(me, Box::new(send));
-        let (surveys, atlas, world, overrides) = Default::default();
-        (
-            Inspector { post, excerpts: Mutex::default(), census: Mutex::default(), surveys, atlas, world, overrides },
-            mailbox,
-        )
+        let (surveys, atlas, worlds, excerpts, last_shadow, census, overrides) = Default::default();
+        (Inspector { post, surveys, atlas, worlds, excerpts, last_shadow, census, overrides }, mailbox)
     }
 
     /// Prepared once for each revision, while the other callers wait.
@@ -108,20 +110,23 @@ impl Inspector {
         Ok(known.insert(Arc::new(atlas)).clone())
     }
 
-    /// The same. It takes far longer, since the reference must be made ready for the whole grid.
+    /// Of the overview, which with one program is that program.
     fn world(&self, snapshot: &Snapshot) -> Result<Arc<World>, Error> {
-        *lock(&self.overrides) = snapshot.overrides.clone();
-        let mut known = lock(&self.world);
-        if let Some(world) = known.take().filter(|it| it.copy == snapshot.copy && it.revision >= snapshot.revision) {
-            return Ok(known.insert(world).clone());
+        let atlas = self.atlas(snapshot)?;
+        self.world_of(&atlas, &atlas.program)
+    }
+
+    /// Of one of the atlas's programs, or its overview. It takes far longer than an atlas, since the reference must be made
+    /// ready for the whole grid.
+    fn world_of(&self, atlas: &Arc<Atlas>, program: &Program) -> Result<Arc<World>, Error> {
+        let mut known = lock(&self.worlds);
+        known.retain(|world| Arc::ptr_eq(&world.atlas, atlas));
+        if let Some(world) = known.iter().find(|world| world.in_force.program().source == program.source) {
+            return Ok(world.clone());
         }
-        let ((program, grid), newest) = (snapshot.in_force()?, self.atlas(snapshot)?);
-        let atlas = if newest.revision == snapshot.revision {
-            newest
-        } else {
-            Arc::new(Atlas::prepare(snapshot, Some(&newest))?)
-        };
-        Ok(known.insert(Arc::new(World::new(atlas, program, grid)?)).clone())
+        let world = Arc::new(World::new(atlas.clone(), program.clone(), atlas.whole_grid()?.clone())?);
+        known.push(world.clone());
+        Ok(world)
     }
 }
 

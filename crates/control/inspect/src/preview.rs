@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
 use itertools::Itertools;
 use poletop_keeper::{Change, ProgramText, Shelved, Snapshot};
-use poletop_language::{Gateways, Grid, counted};
+use poletop_language::{Gateways, Grid, Program, counted, length_of_time};
+use poletop_plan::ProgramName;
 
 use crate::api::{Computed, Effect, Preview, Source};
 use crate::released::released;
@@ -22,31 +23,49 @@ const MANY: usize = 20;
 
 impl Inspector {
     pub fn preview(&self, snapshot: &Snapshot, change: Change) -> Result<Preview, Error> {
-        let Some((replaces, in_force)) = snapshot.deploys().last() else { return Ok(Preview::default()) };
-        let replaces = Some(replaces.0);
+        let Some(replaces) = snapshot.deploys().next_back() else {
+            let first = change.texts().into_iter().filter_map(|text| text.checked().ok());
+            return Ok(Preview {
+                summary: first.flat_map(|it| times([None, Some(&it)])).collect(),
+                ..Preview::default()
+            });
+        };
+        let (replaces, names) = (Some(replaces.0), snapshot.programs_of(&change));
         let is_promotion = matches!(change, Change::Promote { .. });
         let is_rollback = matches!(change, Change::Rollback { .. });
-        let proposed = snapshot.after(change.shelving_all()).and_then(|after| {
-            let (program, grid) = after.in_force()?;
-            Ok((Prepared::on(program, &grid)?, grid, after))
-        });
-        let (next, grid, after) = match proposed {
-            Ok(proposed) => proposed,
-            Err(refusal) => return Ok(Preview { replaces, refusal: Some(refusal.to_string()), ..Preview::default() }),
+        let is_unnamed = matches!(change, Change::Rollback { program: None, grid: false, .. });
+        let refused = |refusal: String| Ok(Preview { replaces, refusal: Some(refusal), ..Preview::default() });
+        let after = match snapshot.after(change.shelving_all()) {
+            Ok(after) => after,
+            Err(refusal) => return refused(refusal.to_string()),
         };
-        let world = self.world(snapshot)?;
+        let sides = match self.sides(snapshot, &after)? {
+            Ok(sides) => sides,
+            Err(refusal) => return refused(refusal.to_string()),
+        };
+        let (world, grid, both) = (&sides.world, &sides.grid, sides.both());
+        let texts = |name| [snapshot, &after].map(|it| it.programs().text_of(name).map(|text| &**text));
         let mut preview = Preview {
             replaces,
-            diff: after.program().map(|next| diff(in_force, next)).unwrap_or_default(),
-            grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, &grid) },
+            diff: names.iter().flat_map(|name| diff(texts(name))).collect(),
+            grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, grid) },
             ..Preview::default()
         };
+        for name in &names {
+            preview.tell_of_the_others(name, [snapshot, &after], is_unnamed);
+        }
+        for name in names.iter().filter(|name| texts(name)[0] != texts(name)[1]) {
+            let named = [snapshot, &after].map(|it| it.programs().checked().iter().find(|it| it.name == *name));
+            preview.summary.extend(times(named));
+        }
         for Shelved { fact, what } in after.shelved_since(snapshot) {
             preview.shelved.push(fact);
             preview.undoes(what + ".");
         }
         preview.summary.extend(after.schedules_dropped_since(snapshot));
-        if let Some(revision) = snapshot.program_changed_after_the_shadow().filter(|_| is_promotion) {
+        if let Some(revision) =
+            names.first().filter(|_| is_promotion).and_then(|it| snapshot.program_changed_after_the_shadow(it))
+        {
             preview.undoes(format!(
                 "It would replace the program of revision {revision}, which is newer than the shadow."
             ));
@@ -60,24 +79,24 @@ impl Inspector {
             preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
         }
         if !after.has_the_model_of(snapshot)
-            && let Some(sentence) = moves(&world.grid, &grid)
+            && let Some(sentence) = moves(&world.grid, grid)
         {
             // Whoever deploys a grid has made the gateways' files from it.
             preview.is_large |= is_rollback;
             preview.summary.push(sentence);
         }
-        let too_large = [&world.in_force, &next].into_iter().find_map(Prepared::why_setpoints_are_unknown);
+        let too_large = sides.why_setpoints_are_unknown();
         if snapshot.has_lost_changes || too_large.is_some() {
             let why = too_large.map(|why| format!(": {why}")).unwrap_or_default();
             preview.summary.push(format!("Its effect is not known{why}."));
             return Ok(Preview { is_large: true, ..preview });
         }
-        let Compared { pairs, live, freshness, unseen } = self.compare(&world, &next);
+        let Compared { pairs, live, freshness, unseen } = self.compare(world, both.clone());
         for (output, pairs) in &pairs.iter().chunk_by(|((output, _), _)| output) {
-            let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
+            let unit = both.iter().rev().flatten().find_map(|it| unit_of(it, output)).unwrap_or_default();
             preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });
         }
-        if let Some(sentence) = released([snapshot, &after], &pairs, [(&world.in_force, &live[0]), (&next, &live[1])]) {
+        if let Some(sentence) = released([snapshot, &after], &pairs, &both, &live) {
             preview.undoes(sentence);
         }
         preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);
@@ -93,7 +112,7 @@ impl Inspector {
                 preview.summary.push(format!("{}: its effect on {unknown} is not known.", effect.output));
             }
         }
-        preview.summary.extend(missing(&next, &live[1]).into_iter().map(|(input, count)| {
+        preview.summary.extend(missing(&both[1], &live[1], None).into_iter().map(|(input, count)| {
             format!("It was judged without {} of {input}, which could not be had.", counted(count, "reading"))
         }));
         if !freshness.unheard.is_empty() {
@@ -116,7 +135,36 @@ fn moves(old: &Grid, new: &Grid) -> Option<String> {
     ))
 }
 
+/// What the times that a program declares mean, and what becomes of the lease of the one that it replaces.
+fn times([before, after]: [Option<&Program>; 2]) -> Vec<String> {
+    let leases = before.zip(after).map(|(before, after)| [before, after].map(|it| it.timing.promised_age()));
+    let change = leases.filter(|[old, new]| old != new).map(|[old, new]| {
+        let meanwhile = if new < old { " A gateway that is cut off now keeps the longer one." } else { "" };
+        format!("The lease would go from {} to {}.{meanwhile}", length_of_time(old), length_of_time(new))
+    });
+    change.into_iter().chain(after.into_iter().flat_map(Program::times_in_words)).collect()
+}
+
 impl Preview {
+    /// Says how a change of one program stands to the rest. Whoever gives a rollback no name may mean the last deploy of any.
+    fn tell_of_the_others(&mut self, name: &ProgramName, [now, after]: [&Snapshot; 2], is_unnamed_rollback: bool) {
+        let others = after.programs().in_force().map(|(other, ..)| other).filter(|&other| other != name).join(", ");
+        match [now, after].map(|it| it.programs().text_of(name).is_some()) {
+            [false, _] => self.summary.push(format!("The program {name} is new, and would run beside {others}.")),
+            [_, false] => {
+                self.is_large = true;
+                self.removed.push(name.to_string());
+                self.summary
+                    .push(format!("The program {name} would be removed, with its fail-safes, leaving {others}."));
+            }
+            _ => {}
+        }
+        let last = now.programs().editions().pop().filter(|&(last, _)| last != name && is_unnamed_rollback);
+        if let Some((last, _)) = last {
+            self.undoes(format!("This rolls back {name}, though {last} was deployed last. Name that with --program."));
+        }
+    }
+
     fn undoes(&mut self, sentence: String) {
         self.summary.push(sentence.clone());
         self.undone.push(sentence);
@@ -124,8 +172,11 @@ impl Preview {
     }
 }
 
-fn diff(old: &ProgramText, new: &ProgramText) -> Vec<String> {
-    if old.text == new.text {
+/// A program that is not in force has no text. A removal is told in a sentence, and not line by line.
+fn diff(texts: [Option<&ProgramText>; 2]) -> Vec<String> {
+    let none = ProgramText { name: "(not in force)".to_owned(), text: String::new() };
+    let [old, new] = texts.map(|text| text.unwrap_or(&none));
+    if old.text == new.text || texts[1].is_none() {
         return Vec::new();
     }
     let input = InternedInput::new(old.text.as_str(), new.text.as_str());

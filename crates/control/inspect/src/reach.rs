@@ -36,7 +36,7 @@ impl Inspector {
                 let bounds =
                     if has_switched { output.overrides(None, &world, &snapshot.overrides) } else { Vec::new() };
                 let is_undecided = has_switched && snapshot.are_overrides_spreading;
-                if output.revision.0 < revision && bounds.is_empty() && !is_undecided {
+                if output.latest_revision().0 < revision && bounds.is_empty() && !is_undecided {
                     continue;
                 }
                 let relation = program.relation_named(&output.port.0).map(|id| &program.relations[id]);
@@ -44,8 +44,8 @@ impl Inspector {
                 let progress = match report {
                     None => Progress::OutOfReach,
                     Some(report) if is_undecided || lacks_any(report, output, &bounds) => Progress::OnItsWay,
-                    Some(report) if revision == 0 => progress(report, output, output.revision.0),
-                    Some(report) => progress(report, output, revision.min(output.revision.0)),
+                    Some(report) if revision == 0 => progress(report, output, output.latest_revision().0),
+                    Some(report) => progress(report, output, revision.min(output.latest_revision().0)),
                 };
                 let device = format!("{}/{}", program.relations[table].name, output.port.1);
                 let worst = devices.entry(device).or_insert(progress);

@@ -9,17 +9,19 @@ use poletop_language::counted;
 use crate::api::Computed;
 use crate::readings::Live;
 use crate::shadow::{Outlook, Pairs, pair_up};
+use crate::sides::Side;
 use crate::world::Prepared;
 
 /// Says so in a sentence, if there are any. Each array has what is in force, and then what would be.
-pub fn released(snapshots: [&Snapshot; 2], pairs: &Pairs, runs: [(&Prepared, &Live); 2]) -> Option<String> {
+pub fn released(snapshots: [&Snapshot; 2], pairs: &Pairs, sides: &[Side; 2], live: &[Vec<Live>; 2]) -> Option<String> {
     let value = |setpoint: Option<Computed>| setpoint.map(|it| it.value);
     let moved = Vec::from_iter(pairs.iter().filter(|(_, [before, after])| value(*before) != value(*after)));
     moved.first()?;
     let with_and_without = |side: usize| {
-        let ((program, model), (prepared, live)) = (snapshots[side].without_operators_facts()?, runs[side]);
-        let bare = Prepared::on(program, &model).ok()?;
-        Some(pair_up([prepared, &bare].map(|it| it.with_reference(|it| Outlook::of(it, live.for_reference(prepared))))))
+        let model = snapshots[side].without_operators_facts()?;
+        let bare = sides[side].iter().map(|it| Prepared::without_sites(it.program().clone(), &model).ok());
+        let bare: Vec<_> = bare.collect::<Option<_>>()?;
+        Some(pair_up([&sides[side], &bare.iter().collect()].map(|it| Outlook::of_all(it, &live[side]))))
     };
     let (now, next) = (with_and_without(0)?, with_and_without(1)?);
     let is_released = |(port, [before, after]): &&(_, &[Option<Computed>; 2])| {

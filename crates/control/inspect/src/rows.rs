@@ -18,7 +18,7 @@ use crate::{Error, Inspector};
 impl Inspector {
     pub fn relations(&self, snapshot: &Snapshot) -> Result<Relations, Error> {
         let atlas = self.atlas(snapshot)?;
-        let relations = atlas.program.relations.iter().map(|relation| describe(&atlas.program, relation)).collect();
+        let relations = atlas.relations().map(|(name, program, relation)| describe(name, program, relation)).collect();
         Ok(Relations { not_current: None, revision: atlas.revision.0, relations })
     }
 
@@ -56,12 +56,8 @@ impl Inspector {
 
     /// Each line of `key` is a key, in CSV. Only the sites that the wanted rows could depend on are asked.
     pub fn rows(&self, snapshot: &Snapshot, name: &str, key: Option<&str>) -> Result<Rows, Error> {
-        let lines = Keys::lines(key);
-        let starts = lines.iter().map(Vec::from_iter).chain(lines.is_empty().then(Vec::new));
-        let world = self.world_around(snapshot, starts.map(|cells| (name, cells)))?;
-        let (prepared, program) = (&world.in_force, world.in_force.program());
-        if let Some(output) = world.dropped.iter().find(|it| it.name == name && program.relation_named(name).is_none())
-        {
+        let (world, lines) = (self.atlas(snapshot)?, Keys::lines(key));
+        if let Some(output) = world.dropped.iter().find(|it| it.name == name && world.find(name).is_err()) {
             let wanted: Vec<_> = key.unwrap_or_default().lines().map(|key| key.trim_matches('"')).collect();
             let is_wanted = |device: &str| wanted.is_empty() || wanted.iter().any(|&it| it == device || it == "_");
             let sites = world.sites_that_dropped(|(output, device)| **output == *name && is_wanted(device));
@@ -69,9 +65,11 @@ impl Inspector {
             let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
             return Ok(Rows { revision: world.revision.0, table, doubtful, freshness, ..Rows::default() });
         }
-        let names = program.relations.iter().map(|relation| relation.name.as_str());
-        let id = program.relation_named(name).ok_or_else(|| Error::unknown("relation", name, names))?;
-        let relation = &program.relations[id];
+        let (program, id) = world.find(name)?;
+        let (relation, starts) = (&program.relations[id], lines.iter().map(Vec::from_iter));
+        let starts = starts.chain(lines.is_empty().then(Vec::new)).map(|cells| (relation.name.as_str(), cells));
+        let world = self.world_around(&world, program, starts)?;
+        let prepared = &world.in_force;
         let key = Keys::parse(&world, relation, &lines)?;
 
         let devices = devices_behind(prepared, id, &key);
@@ -87,6 +85,7 @@ impl Inspector {
             }
             _ => evaluated_table(prepared, id, &live.for_reference(prepared), &lacking),
         };
+        table.name = name.to_owned();
         table.rows.retain(|row| key.matches(row));
         doubtful.retain(|row| key.could_match(row));
         let (revision, freshness) = (world.revision.0, live.freshness(&picture));

@@ -94,7 +94,7 @@ impl Key {
 
 /// The world may be only a piece of the grid.
 fn require_row(world: &World, table: RelationId, id: &str) -> Result<(), Error> {
-    let (relation, grid) = (&world.program.relations[table], world.whole_grid()?);
+    let (relation, grid) = (&world.in_force.program().relations[table], world.whole_grid()?);
     let (name, column) = (&relation.name, &relation.columns[0].name);
     if world.in_force.model().row_of(table, id).is_some() || grid.find(name, column, id).is_some() {
         return Ok(());

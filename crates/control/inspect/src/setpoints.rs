@@ -62,18 +62,20 @@ impl Output {
         let table = program.relation_named(name).and_then(|output| program.relations[output].device_table());
         let device =
             table.map(|table| DeviceName { table: program.relations[table].name.as_str().into(), id: id.clone() });
-        let stopped = self.kind.stop().allowed(self.kind.failsafe());
+        let stopped = self.kind.stop().allowed(self.failsafe());
         device.map(|device| saved.overrides_of(&device, name, stopped)).unwrap_or_default()
     }
 
-    /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed.
+    /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed,
+    /// but under a long lease it may well have its last value still.
     /// `None` for a state.
     pub fn standing(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Option<Standing> {
         let bounds = Allowed::from_iter(self.overrides(reported, world, saved).iter().map(|it| it.allowed));
         // Only its gateway knows a fail-safe that a schedule or a state bounds.
-        let known = self.kind.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
-        let failsafe = known.map(|failsafe| bounds.bound(failsafe).to_f64());
-        let (revision, is_reported) = (self.revision.0, reported.is_some());
+        let known = self.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
+        let is_long = |claim: &Output| world.programs.named(&claim.program).is_some_and(|it| it.timing.is_long());
+        let failsafe = known.filter(|_| !self.claims().any(is_long)).map(|failsafe| bounds.bound(failsafe).to_f64());
+        let (revision, is_reported) = (self.latest_revision().0, reported.is_some());
         let mut standing =
             Standing { value: failsafe, number: None, source: Source::Presumed, version: 0, revision, is_reported };
         let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
@@ -115,8 +117,8 @@ impl Gateway {
         let planned = BTreeMap::from_iter(self.outputs.iter().map(|it| ((&*it.port.0, &*it.port.1), it)));
         let is_outdated = |&(name, reported): &(&str, &OutputReport)| {
             let output = planned.get(&(name, &*reported.device));
-            let revision = output.map_or(slice.revision, |output| output.revision);
-            let failsafe = output.and_then(|output| output.kind.failsafe()).map(|it| allowed(reported).bound(it));
+            let revision = output.map_or(slice.revision, |output| output.latest_revision());
+            let failsafe = output.and_then(|output| output.failsafe()).map(|it| allowed(reported).bound(it));
             reported.obeyed.as_ref().is_some_and(|obeyed| obeyed.revision < revision)
                 || reported.written.zip(failsafe).is_some_and(|(it, new)| it.revision < revision && it.value != new)
         };

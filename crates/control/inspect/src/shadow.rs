@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_keeper::{ProgramText, Snapshot};
-use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, RelationId, Role};
-use poletop_plan::NodeId;
-use poletop_reference::{Command, Reference, Run, Setpoint, Source};
+use itertools::Itertools;
+use poletop_keeper::Snapshot;
+use poletop_language::{CONTROLLER, Column, Gateways, Kind, Number, Readings, RelationId, Role, Take};
+use poletop_plan::{NodeId, ProgramName};
+use poletop_reference::{Command, Reference, Run, Setpoint, Source, Together};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
 use crate::doubts::lacking;
 use crate::readings::{Device, Live};
+use crate::sides::Side;
 use crate::survey::Picture;
 use crate::world::{Prepared, World};
 use crate::{Error, Inspector};
@@ -21,8 +23,8 @@ pub type Pairs = BTreeMap<(String, String), [Option<Computed>; 2]>;
 
 pub struct Compared {
     pub pairs: Pairs,
-    /// The readings of each of the two programs.
-    pub live: [Live; 2],
+    /// The readings of each program, on each of the two sides.
+    pub live: [Vec<Live>; 2],
     pub freshness: Freshness,
     /// By output and device, those of either program that could rest on a reading which is required or not known,
     /// and those that would be behind a gateway that is not heard.
@@ -30,48 +32,65 @@ pub struct Compared {
 }
 
 impl Inspector {
-    pub fn shadow(&self, snapshot: &Snapshot, most: Option<usize>) -> Result<Comparison, Error> {
-        let world = self.world(snapshot)?;
-        let (in_force, shadow) = (&world.in_force, world.shadow(snapshot)?);
-        if let Some(why) = [in_force, shadow].into_iter().find_map(Prepared::why_setpoints_are_unknown) {
+    /// With no name it is that of `main`, or else the only one.
+    pub fn shadow(
+        &self,
+        snapshot: &Snapshot,
+        program: Option<&ProgramName>,
+        most: Option<usize>,
+    ) -> Result<Comparison, Error> {
+        let (programs, shadows) = (snapshot.programs(), &snapshot.programs().shadows);
+        let only = shadows.keys().exactly_one().ok();
+        let name = program.or(only).cloned().map_or_else(|| programs.unnamed_shadow(), Ok).map_err(Error::Refused)?;
+        let Some(shadow) = shadows.get(&name) else {
+            return Err(Error::NotFound(match shadows.is_empty() {
+                true => "there is no shadow program; store one with `poletop deploy --shadow`".into(),
+                false => {
+                    format!("{name} has no shadow; name one that has with --program: {}", shadows.keys().join(", "))
+                }
+            }));
+        };
+        let sides = self.sides_of_a_shadow(snapshot, &shadow.text)?;
+        if let Some(why) = sides.why_setpoints_are_unknown() {
             return Err(Error::Refused(format!("how they would differ is not known: {why}")));
         }
-        let Compared { pairs, live, freshness, .. } = self.compare(&world, shadow);
+        let Compared { pairs, live, freshness, .. } = self.compare(&sides.world, sides.both());
         Ok(Comparison {
             not_current: None,
-            revision: world.revision.0,
-            in_force: in_force.program().source.name.clone(),
-            shadow: shadow.program().source.name.clone(),
-            fingerprint: ProgramText { name: String::new(), text: shadow.program().source.text.clone() }.fingerprint(),
+            revision: sides.world.revision.0,
+            program: name.to_string(),
+            in_force: programs.text_of(&name).map(|text| text.name.clone()).unwrap_or_default(),
+            shadow: shadow.text.name.clone(),
+            fingerprint: shadow.text.fingerprint(),
             outputs: totals(&pairs),
             differences: largest_differences(pairs, most.unwrap_or(LISTED)),
-            missing_readings: missing(shadow, &live[1]),
+            missing_readings: missing(&sides.both()[1], &live[1], Some(&name)),
             freshness,
         })
     }
 
-    /// Runs the program in force and another on the same live readings. The other may have a grid model of its own.
-    pub(crate) fn compare(&self, world: &World, other: &Prepared) -> Compared {
-        let (picture, programs) = (self.survey(world, 0..world.sites.len()), [&world.in_force, other]);
-        let live =
-            programs.map(|prepared| self.read(&picture, prepared.program(), &devices_as_placed_now(world, prepared)));
-        let outlook =
-            |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
-        let pairs = pair_up([0, 1].map(outlook));
-        let stranded = self.stranded(world, &picture, other);
-        let mut unseen = BTreeSet::new();
-        for ((prepared, live), stranded) in programs.into_iter().zip(&live).zip([&[][..], &stranded]) {
-            let relations = &prepared.program().relations;
-            let mut lacking = lacking(prepared, &devices_as_placed_now(world, prepared), &picture, live);
-            for &Device { relation, id, .. } in stranded {
+    /// Runs the programs in force and others on the same live readings. The others may have a grid model of their own.
+    pub(crate) fn compare(&self, world: &World, sides: [Side; 2]) -> Compared {
+        let (picture, mut unseen) = (self.survey(world, 0..world.sites.len()), BTreeSet::new());
+        let mut read = |prepared: &Prepared, is_in_force: bool| {
+            let (relations, devices) = (&prepared.program().relations, devices_as_placed_now(world, prepared));
+            let live = self.read(&picture, prepared.program(), &devices);
+            let mut lacking = lacking(prepared, &devices, &picture, &live);
+            let stranded = if is_in_force { Vec::new() } else { self.stranded(world, &picture, prepared) };
+            for Device { relation, id, .. } in stranded {
                 lacking.extend(relations[relation].kind.is_input().then_some((relation, &**id)));
                 unseen.extend(
                     relations[relation].has_setpoints().then(|| (relations[relation].name.clone(), id.to_string())),
                 );
             }
             unseen.extend(prepared.with_reference(|reference| setpoints_resting_on(reference, &lacking)));
-        }
-        Compared { pairs, freshness: live[1].freshness(&picture), live, unseen }
+            live
+        };
+        let live = [0, 1].map(|side| Vec::from_iter(sides[side].iter().map(|prepared| read(prepared, side == 0))));
+        let pairs = pair_up([0, 1].map(|side| Outlook::of_all(&sides[side], &live[side])));
+        let freshness =
+            live[1].iter().map(|it| it.freshness(&picture)).max_by_key(|it| it.oldest_ms).unwrap_or_default();
+        Compared { pairs, freshness, live, unseen }
     }
 
     /// The devices that another grid model moves to a gateway that is not heard, as one that has yet to be installed.
@@ -120,9 +139,17 @@ fn setpoints_resting_on(reference: &Reference, readings: &[(RelationId, &str)]) 
 }
 
 /// By output and device. An output that is declared `hold` has a value only while a rule gives it one.
-type Setpoints = BTreeMap<(String, String), Option<Computed>>;
+type Setpoints = BTreeMap<(String, String), Option<Offer>>;
 
-/// What a program would set at once, and after its states' first step.
+/// One program's claim. Of several, the least `rank` wins.
+#[derive(Clone, Copy)]
+struct Offer {
+    computed: Computed,
+    /// Whether it abstains, how loose it is, and whether it is a fail-safe.
+    rank: (bool, Number, bool),
+}
+
+/// What programs would set at once, and after their states' first step.
 pub struct Outlook([Setpoints; 2]);
 
 impl Outlook {
@@ -132,20 +159,47 @@ impl Outlook {
         let next = has_states.then(|| reference.evaluate(&after_one_step(reference, &now, readings)));
         Outlook([&now, next.as_ref().unwrap_or(&now)].map(|run| setpoints(reference, run)))
     }
+
+    /// Each program comes with its own readings.
+    pub fn of_all(side: &Side, live: &[Live]) -> Outlook {
+        let each =
+            side.iter().zip(live).map(|(it, live)| it.with_reference(|run| Outlook::of(run, live.for_reference(it))));
+        each.reduce(Outlook::beside).unwrap_or(Outlook(Default::default()))
+    }
+
+    fn beside(mut self, other: Outlook) -> Outlook {
+        for (all, more) in self.0.iter_mut().zip(other.0) {
+            for (port, offer) in more {
+                let best = all.entry(port).or_default();
+                *best = best.iter().copied().chain(offer).min_by_key(|it| it.rank);
+            }
+        }
+        self
+    }
 }
 
 fn setpoints(reference: &Reference, run: &Run) -> Setpoints {
-    let leased = run.setpoints().map(|it| ((it.output.to_owned(), it.device.to_owned()), Some(it.into())));
-    let mut all: Setpoints = leased.collect();
-    for (id, output) in reference.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Hold) {
+    let (alone, program) = (Together(std::slice::from_ref(run)), reference.program());
+    let offer = |claim: Setpoint| {
+        let abstains = run.abstains(claim.output, claim.device);
+        // Where it abstains, its fail-safe counts if all others do too.
+        let it = if abstains { alone.setpoint(claim.output, claim.device)?.0 } else { claim };
+        let is_max = program.output(it.output)?.kind == Kind::Output { take: Some(Take::Max) };
+        let looseness = if is_max { it.value.negated() } else { it.value };
+        Some(Offer { computed: it.into(), rank: (abstains, looseness, it.source == Source::Failsafe) })
+    };
+    let mut all =
+        Setpoints::from_iter(run.setpoints().map(|it| ((it.output.to_owned(), it.device.to_owned()), offer(it))));
+    for (id, output) in program.relations.iter().enumerate().filter(|(_, it)| it.role == Role::Hold) {
         for device in reference.devices(id) {
-            let value = match run.command(&output.name, device) {
+            let offer = match run.command(&output.name, device) {
                 Some(Command::Set(value) | Command::Numbered(value, _)) => {
-                    Some(Computed { value: value.to_f64(), source: api::Source::Rule })
+                    let computed = Computed { value: value.to_f64(), source: api::Source::Rule };
+                    Some(Offer { computed, rank: Default::default() })
                 }
                 _ => None,
             };
-            all.insert((output.name.clone(), device.to_owned()), value);
+            all.insert((output.name.clone(), device.to_owned()), offer);
         }
     }
     all
@@ -159,7 +213,8 @@ pub fn pair_up(outlooks: [Outlook; 2]) -> Pairs {
         _ => f64::INFINITY,
     };
     let widest = |key: &(String, String)| {
-        let [now, next] = [0, 1].map(|moment| outlooks.each_ref().map(|it| it.0[moment].get(key).copied().flatten()));
+        let [now, next] =
+            [0, 1].map(|moment| outlooks.each_ref().map(|it| Some(it.0[moment].get(key).copied()??.computed)));
         (key.clone(), if gap(next) > gap(now) { next } else { now })
     };
     outlooks.iter().flat_map(|it| it.0[0].keys()).map(widest).collect()
@@ -196,8 +251,9 @@ fn devices_as_placed_now<'p>(world: &World, prepared: &'p Prepared) -> Vec<Devic
         let relations = &prepared.program().relations;
         let table = &relations[relations[device.relation].device_table()?].name;
         let present = now.program().relation_named(table)?;
-        let site = sites.get(&present)?[now.model().row_of(present, device.id)?]?;
-        Some(Device { site, gateway: NodeId::of(&gateways.name(table, device.id)), ..device })
+        let (row, gateway) = (now.model().row_of(present, device.id)?, NodeId::of(&gateways.name(table, device.id)));
+        let planned = world.site_with(gateway).and_then(|site| world.index_of(site.label.site));
+        Some(Device { site: planned.or(sites.get(&present)?[row])?, gateway, ..device })
     };
     let placed = |device| present_place(device).or_else(|| at_its_future_site(world, prepared, device));
     prepared.all_devices().filter_map(placed).collect()
@@ -238,10 +294,17 @@ pub fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
     differences
 }
 
-pub fn missing(prepared: &Prepared, live: &Live) -> BTreeMap<String, usize> {
-    let inputs = prepared.program().relations.iter().enumerate().filter(|(_, relation)| relation.kind.is_input());
-    let lacking = |id| prepared.devices(id).count() - live.readings.get(&id).map_or(0, Vec::len);
-    inputs.map(|(id, input)| (input.name.clone(), lacking(id))).filter(|&(_, count)| count > 0).collect()
+/// By input, the most readings that any of the programs lacks, or `only` one.
+pub fn missing(side: &Side, live: &[Live], only: Option<&ProgramName>) -> BTreeMap<String, usize> {
+    let mut all = BTreeMap::new();
+    for (prepared, live) in side.iter().zip(live).filter(|(it, _)| only.is_none_or(|name| it.program().name == *name)) {
+        for (id, input) in prepared.program().relations.iter().enumerate().filter(|(_, it)| it.kind.is_input()) {
+            let most: &mut usize = all.entry(input.name.clone()).or_default();
+            *most = (prepared.devices(id).count() - live.readings.get(&id).map_or(0, Vec::len)).max(*most);
+        }
+    }
+    all.retain(|_, count| *count > 0);
+    all
 }
 
 impl From<Setpoint<'_>> for Computed {

@@ -14,7 +14,7 @@ use crate::setpoints::Standing;
 use crate::survey::Picture;
 use crate::world::{Port, Prepared};
 
-pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
+pub fn describe(name: String, program: &Program, relation: &Relation) -> api::Relation {
     let column = |column: &poletop_language::Column| {
         let ty = match column.ty {
             Type::Number => "number",
@@ -24,7 +24,7 @@ pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
         api::Column { name: column.name.clone(), ty: ty.to_owned() }
     };
     api::Relation {
-        name: relation.name.clone(),
+        name,
         kind: relation.kind.noun().to_owned(),
         live: relation.live,
         columns: relation.columns.iter().map(column).collect(),
@@ -104,6 +104,7 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
         .iter()
         .filter(|it| it.relation == id)
         .map(|it| it.site)
+        .chain(picture.world.sites_that_dropped(|port| *port.0 == output.name))
         .unique()
         .flat_map(|site| picture.setpoints(site));
     let in_force: FxHashMap<_, _> =

@@ -1,12 +1,14 @@
 //! Why devices are not read, as their gateways and hosts tell it.
 
 use itertools::Itertools;
-use poletop_protocol::report::{FAILING_DISK, LACKS_A_PART, LOST_SAVE, Report, TroubleKind};
+use poletop_protocol::report::{FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN, LOST_SAVE, Report, TroubleKind};
 
 use crate::api::Trouble;
 use crate::readings::is_missing;
 use crate::survey::Picture;
-use crate::world::{Atlas, Gateway, SiteIndex};
+use crate::world::{Atlas, Gateway, Output, SiteIndex};
+
+const REFUSED: &str = "its gateway sends values beyond what its devices could read, so it is ignored";
 
 /// Of one site's devices that the program reads, each that is too slow, or that lacks a reading for a known reason. And each that is over its limit.
 pub fn at_site(picture: &Picture, site: SiteIndex) -> Vec<Trouble> {
@@ -14,21 +16,31 @@ pub fn at_site(picture: &Picture, site: SiteIndex) -> Vec<Trouble> {
     let own = &picture.world.sites[site];
     let told = own.gateway_ids().iter().filter_map(|&id| Some((picture.report(site, id)?.report, own.gateway(id)?)));
     let unread = told.flat_map(|(report, gateway)| at_gateway(picture.world, gateway, report));
-    unread.chain(refused(picture, site)).collect()
+    unread.chain(named_by_hosts(picture, site)).collect()
 }
 
-/// The devices whose readings a host does not believe.
-fn refused(picture: &Picture, index: SiteIndex) -> impl Iterator<Item = Trouble> {
-    let site = &picture.world.sites[index];
-    let surveys = picture.surveys_at(index).flat_map(|survey| &survey.sites).filter(|it| it.site == site.label.site);
-    let gateways = surveys.flat_map(|survey| &survey.refused).unique().filter_map(|&id| site.gateway(id));
-    gateways.flat_map(|gateway| &gateway.inputs).map(|(input, _)| &input.device).unique().map(|device| Trouble {
-        table: device.table.to_string(),
-        device: device.id.to_string(),
-        why: "its gateway sends values beyond what its devices could read, so it is ignored".to_owned(),
-        too_slow: false,
-        over_its_limit: false,
-    })
+/// The devices of the gateways that a host names, since it does not believe them or they lack its plan. Those may not hear a question.
+fn named_by_hosts(picture: &Picture, index: SiteIndex) -> Vec<Trouble> {
+    let (site, mut troubles) = (&picture.world.sites[index], Vec::new());
+    let surveys = || picture.surveys_at(index).flat_map(|survey| &survey.sites).filter(|it| it.site == site.label.site);
+    let program = &picture.world.program;
+    let table_of =
+        |name| Some(&*program.relations[program.relations[program.relation_named(name)?].device_table()?].name);
+    let refused = surveys().flat_map(|survey| &survey.refused).map(|id| (id, REFUSED));
+    let behind = surveys().flat_map(|survey| &survey.behind).map(|id| (id, LACKS_ITS_PLAN));
+    for (gateway, why) in refused.chain(behind).unique().filter_map(|(&id, why)| Some((site.gateway(id)?, why))) {
+        let read = gateway.inputs.iter().map(|(input, _)| (&*input.device.table, &input.device.id));
+        let written = gateway.outputs.iter().filter_map(|Output { port: (name, id), .. }| Some((table_of(name)?, id)));
+        let devices = read.chain(written.filter(|_| why == LACKS_ITS_PLAN)).unique();
+        troubles.extend(devices.map(|(table, id)| Trouble {
+            table: table.to_owned(),
+            device: id.to_string(),
+            why: why.to_owned(),
+            too_slow: false,
+            over_its_limit: false,
+        }));
+    }
+    troubles
 }
 
 fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) -> impl Iterator<Item = Trouble> {

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
 use poletop_controller::inspect::Question;
 use poletop_keeper::{Bounds, Snapshot};
-use poletop_language::{Program, RuleId, Value};
+use poletop_language::{Number, Program, RuleId, Value};
 use poletop_plan::{Command, OutputKind};
-use poletop_protocol::report::{Obeyed, Report};
+use poletop_protocol::report::{Claimed, HeldBack, Obeyed, OutputReport, Report};
 use poletop_reference::Explanation;
 
 use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Source, Trouble, Variable, Why};
@@ -16,7 +17,7 @@ use crate::setpoints::Standing;
 use crate::sites::silent_neighbours;
 use crate::survey::Picture;
 use crate::tables::{command_text, split_command};
-use crate::world::{Gateway, Output, Port, SiteIndex, World};
+use crate::world::{Atlas, Gateway, Output, Port, SiteIndex, World};
 use crate::{Error, Inspector, troubles};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(6);
@@ -25,53 +26,61 @@ const PAUSE: Duration = Duration::from_millis(300);
 /// A reading that is this old when its site chooses it may be from a device that is too slow.
 const OLD_MS: u32 = 500;
 
-/// One output or state of one device.
+/// One program's claim on one output or state of one device.
 struct Subject<'w> {
+    /// Of that program.
     world: &'w World,
     overrides: &'w Bounds,
     site: SiteIndex,
     gateway: &'w Gateway,
+    /// With all the claims.
+    port: &'w Output,
     output: &'w Output,
 }
 
 impl Inspector {
     pub fn why(&self, snapshot: &Snapshot, device: &str) -> Result<Why, Error> {
         let atlas = self.atlas(snapshot)?;
-        let outputs = atlas.program.relations.iter().filter(|it| it.kind.is_output());
-        let tables = outputs.filter_map(|output| atlas.program.table_of(output));
-        let world = self.world_around(snapshot, tables.map(|table| (table, vec![device])))?;
-        let outputs = world.outputs(world.device_sites()).filter(|(_, _, output)| *output.port.1 == *device);
-        let mut subjects: Vec<_> = outputs
-            .map(|(site, gateway, output)| Subject {
-                world: &world,
-                overrides: &snapshot.overrides,
-                site,
-                gateway,
-                output,
-            })
-            .collect();
+        let mut worlds = Vec::new();
+        for program in atlas.programs.iter() {
+            let tables =
+                program.relations.iter().filter(|it| it.kind.is_output()).filter_map(|it| program.table_of(it));
+            worlds.push(self.world_around(&atlas, program, tables.map(|table| (table, vec![device])))?);
+        }
+        let (world, overrides, mut subjects) = (&atlas, &*snapshot.overrides, Vec::new());
+        let sites = BTreeSet::from_iter(worlds.iter().flat_map(|world| world.device_sites()));
+        for (site, gateway, port) in world.outputs(sites).filter(|(_, _, port)| *port.port.1 == *device) {
+            for output in port.claims() {
+                let world = worlds.iter().find(|world| world.in_force.program().name == output.program);
+                subjects.extend(world.map(|world| Subject { world, overrides, site, gateway, port, output }));
+            }
+        }
         let dropped =
-            dropped_accounts(&self.survey(&world, world.sites_that_dropped(|port| *port.1 == *device)), device);
+            dropped_accounts(&self.survey(world, world.sites_that_dropped(|port| *port.1 == *device)), device);
         if subjects.is_empty() && dropped.is_empty() {
-            return Err(no_setpoint(&world, device));
+            return Err(no_setpoint(world, device));
         }
         subjects.sort_by_key(|subject| (subject.output.is_state(), &subject.output.port));
-        let plans: BTreeSet<_> = subjects.iter().map(|subject| subject.output.plan).collect();
-        plans.into_iter().for_each(|plan| self.capture(&world, plan));
+        for subject in subjects.iter().unique_by(|subject| subject.output.plan) {
+            self.capture(subject.world, subject.output.plan);
+        }
         let deadline = Instant::now() + GIVE_UP_AFTER;
-        let outputs = Vec::from_iter(subjects.iter().map(|subject| self.account(subject, deadline)).chain(dropped));
+        let of_port = |claims: &[Subject]| self.accounts(claims, deadline);
+        let ports = subjects.chunk_by(|one, other| std::ptr::eq(one.port, other.port));
+        let outputs = Vec::from_iter(ports.map(of_port).chain(dropped));
         Ok(Why {
             not_current: None,
             revision: world.revision.0,
-            program: world.in_force.program().source.name.clone(),
+            program: world.programs.first().map(|it| it.source.name.clone()).unwrap_or_default(),
             device: device.to_owned(),
-            troubles: self.troubles_behind(&world, device, &outputs),
+            troubles: self.troubles_behind(world, device, &outputs),
             outputs,
         })
     }
 
     /// Only a site whose readings are missing or old is asked.
-    fn troubles_behind(&self, world: &World, device: &str, accounts: &[Account]) -> Vec<Trouble> {
+    fn troubles_behind(&self, world: &Atlas, device: &str, accounts: &[Account]) -> Vec<Trouble> {
+        let accounts = Vec::from_iter(accounts.iter().flat_map(|it| [it].into_iter().chain(&it.others)));
         let old = accounts.iter().flat_map(|it| &it.readings).filter(|it| it.age_ms >= OLD_MS);
         let missing = accounts.iter().flat_map(|it| &it.missing).map(|it| (&*it.site, &*it.device));
         let own = accounts.iter().map(|it| (&*it.site, device));
@@ -80,6 +89,18 @@ impl Inspector {
         let picture = self.survey(world, (0..world.sites.len()).filter(|&site| sites.contains(&*world.name(site))));
         let all = picture.sites.iter().flat_map(|&site| troubles::at_site(&picture, site));
         all.filter(|trouble| devices.contains(&*trouble.device)).collect()
+    }
+
+    /// That of the claim which has won, with the others in it. They are followed side by side, so that all are of one moment.
+    fn accounts(&self, claims: &[Subject], deadline: Instant) -> Account {
+        let mut all: Vec<_> = std::thread::scope(|threads| {
+            let each = Vec::from_iter(claims.iter().map(|claim| threads.spawn(move || self.account(claim, deadline))));
+            each.into_iter().map(|thread| thread.join().expect("it does not panic")).collect()
+        });
+        let winner = all.iter().position(|it| it.claim.as_ref().is_some_and(|claim| claim.has_won));
+        let first = all.remove(winner.unwrap_or(0));
+        all.iter_mut().filter_map(|it| it.claim.as_mut()).for_each(|claim| claim.has_won = false);
+        Account { others: all, ..first }
     }
 
     /// Only an answer that was made wholly since the capture began can be followed, so it may take several attempts.
@@ -98,7 +119,7 @@ impl Inspector {
 
     /// It surveys these sites, and adds any that the next attempt must.
     fn attempt(&self, subject: &Subject, sites: &mut BTreeSet<SiteIndex>) -> Account {
-        let &Subject { world, overrides, site, gateway, output } = subject;
+        let &Subject { world, overrides, site, gateway, port, output } = subject;
         if world.is_unwritable(&output.port) {
             return Account { setpoint: None, ..subject.account(None, Reason::Unwritable) };
         }
@@ -127,10 +148,15 @@ impl Inspector {
         if let Some(why) = reported.and_then(|reported| reported.failure.clone()) {
             return account(Reason::WriteFailed { why });
         }
-        let Some(Obeyed { command, revision, answer: Some(answer) }) = reported.and_then(|it| it.obeyed.as_ref())
+        let Some(Obeyed { command, revision, answer: Some(answer) }) = reported.and_then(|it| subject.commands(it).0)
         else {
-            return match output.standing(reported, world, overrides).map(|standing| standing.source) {
-                _ if reported.is_some_and(|it| it.held_back.is_some()) => account(Reason::HeldBack),
+            return match port.standing(reported, world, overrides).map(|standing| standing.source) {
+                _ if reported.is_some_and(|it| subject.commands(it).1.is_some()) => account(Reason::HeldBack),
+                _ if !port.others.is_empty()
+                    && reported.and_then(|it| subject.claimed(it)).is_some_and(|it| it.left_ms == 0) =>
+                {
+                    account(lapse(&self.survey(world, world.scope(output.plan).sites())))
+                }
                 Some(Source::Presumed) => untraced("its gateway has yet to give it a setpoint"),
                 Some(Source::Rule | Source::Override) => {
                     untraced("no answer reaches its gateway, so the lease is running out")
@@ -185,13 +211,15 @@ fn dropped_accounts(picture: &Picture, device: &str) -> Vec<Account> {
             overrides: Vec::new(),
             claim: None,
             held_back: None,
+            program: None,
+            others: Vec::new(),
         }
     };
     all.filter(|(_, (port, _))| *port.1 == *device).map(account).collect()
 }
 
 /// A feeder or a bus is a likelier thing to ask about than a slip in a device's name.
-fn no_setpoint(world: &World, id: &str) -> Error {
+fn no_setpoint(world: &Atlas, id: &str) -> Error {
     let program = &world.program;
     let has_it = |&table: &usize| {
         let relation = &program.relations[table];
@@ -221,6 +249,24 @@ fn lapse(picture: &Picture) -> Reason {
 }
 
 impl Subject<'_> {
+    fn claimed<'r>(&self, reported: &'r OutputReport) -> Option<&'r Claimed> {
+        reported.claims.iter().find(|claim| claim.program == self.output.program)
+    }
+
+    /// This program's last that was carried out, and any that is held back.
+    fn commands<'r>(&self, reported: &'r OutputReport) -> (Option<&'r Obeyed>, Option<&'r HeldBack>) {
+        match self.claimed(reported) {
+            Some(claim) => (claim.obeyed.as_ref(), claim.held_back.as_deref()),
+            None if self.port.others.is_empty() => (reported.obeyed.as_ref(), reported.held_back.as_deref()),
+            None => (None, None),
+        }
+    }
+
+    fn is_abstention(&self, value: Number) -> bool {
+        let OutputKind::Leased { take: Some(take), .. } = self.output.kind else { return false };
+        self.world.in_force.program().abstains && value == take.abstention()
+    }
+
     fn why_unknown(&self) -> Option<String> {
         let prepared = &self.world.in_force;
         let named = prepared.program().relation_named(&self.output.port.0)?;
@@ -236,6 +282,7 @@ impl Subject<'_> {
         let row = report
             .filter(|_| self.output.is_state())
             .and_then(|it| self.world.in_force.reading(it, program.relation_named(name)?, device));
+        let (obeyed, held_back) = reported.map(|it| self.commands(it)).unwrap_or_default();
         let command = |command| {
             let (kind, values) = split_command(command);
             api::Command { kind, values: named(columns(), values) }
@@ -245,21 +292,25 @@ impl Subject<'_> {
             site: self.world.name(self.site),
             holder: None,
             gateway: Some(self.gateway.name.to_string()),
-            setpoint: self
-                .output
-                .standing(reported, self.world, self.overrides)
-                .and_then(|standing| standing.setpoint()),
+            program: Some(self.output.program.to_string()),
+            others: Vec::new(),
+            setpoint: self.port.standing(reported, self.world, self.overrides).and_then(|standing| standing.setpoint()),
             holds: matches!(self.output.kind, OutputKind::Hold { .. }),
             state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
-            command: reported.and_then(|it| it.obeyed.as_ref()).map(|obeyed| command(&obeyed.command)),
-            claim: reported.and_then(|it| it.claim.as_ref()).map(|claim| api::Claim {
-                value: claim.value.map(|value| value.to_f64()),
+            command: obeyed
+                .map(|it| &it.command)
+                .filter(|it| !it.setpoint().is_some_and(|it| self.is_abstention(it)))
+                .map(command),
+            claim: reported.and_then(|it| self.claimed(it)).map(|claim| api::Claim {
+                has_won: reported.and_then(|it| it.claims.first()).is_some_and(|it| it.program == claim.program),
+                abstains: claim.value.is_some_and(|value| self.is_abstention(value)),
+                value: claim.value.filter(|&value| !self.is_abstention(value)).map(|value| value.to_f64()),
                 failsafe: claim.failsafe.to_f64(),
                 left_ms: claim.left_ms,
                 revision: claim.revision.0,
                 source: claim.host.to_string(),
             }),
-            held_back: reported.and_then(|it| it.held_back.as_ref()).map(|held| api::HeldBack {
+            held_back: held_back.map(|held| api::HeldBack {
                 command: held.command.as_ref().map(command),
                 revision: held.revision.0,
                 because: held.reason.to_string(),
@@ -268,7 +319,7 @@ impl Subject<'_> {
             readings: Vec::new(),
             missing: Vec::new(),
             disagreement: None,
-            overrides: self.output.overrides(reported, self.world, self.overrides).iter().map(Into::into).collect(),
+            overrides: self.port.overrides(reported, self.world, self.overrides).iter().map(Into::into).collect(),
         }
     }
 
@@ -283,7 +334,15 @@ impl Subject<'_> {
             let run = reference.evaluate(&live.for_reference(prepared));
             (run.explain(name, device), run.command(name, device).map(as_planned))
         });
-        let explained = explanation.and_then(|explanation| reason(prepared.program(), explanation, &missing));
+        let explained = explanation.and_then(|mut explanation| {
+            if let Explanation::Rule { winner, others } = &mut explanation {
+                if self.is_abstention(winner.value) {
+                    return Some(Reason::Abstains);
+                }
+                others.retain(|other| !self.is_abstention(other.value));
+            }
+            reason(prepared.program(), explanation, &missing)
+        });
         let untraced = || Reason::Untraced { why: "the reference run and the plan differ on its scope".into() };
         let (reason, disagreement) = match (expected.filter(|expected| expected != obeyed), cut.lost_parent) {
             // A part that cannot reach its parent does not guess, even where the readings above are optional.
@@ -292,9 +351,12 @@ impl Subject<'_> {
             }
             (other, _) => (explained.unwrap_or_else(untraced), other),
         };
-        let disagreement =
-            disagreement.map(|it| format!("on these readings the reference run gives `{}`", command_text(&it)));
-        Account { readings, missing, disagreement, ..self.account(report, reason) }
+        let account = self.account(report, reason);
+        // A gateway that holds a command back may obey the fail-safe in its place.
+        let disagreement = disagreement
+            .filter(|_| account.held_back.is_none())
+            .map(|it| format!("on these readings the reference run gives `{}`", command_text(&it)));
+        Account { readings, missing, disagreement, ..account }
     }
 }
 
@@ -331,8 +393,12 @@ fn reason(program: &Program, explanation: Explanation, missing: &[Missing]) -> O
 }
 
 fn quote(program: &Program, rule: RuleId) -> Rule {
-    let (line, text) = program.quote(rule);
-    Rule { file: program.used_file(rule), line, text }
+    let ((line, text), is_named) = (program.quote(rule), !program.name.is_main());
+    Rule {
+        file: program.used_file(rule).or_else(|| Some(program.source.name.clone()).filter(|_| is_named)),
+        line,
+        text,
+    }
 }
 
 fn variables(bound: Vec<(String, Value)>) -> Vec<Variable> {

@@ -4,22 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use poletop_keeper::Snapshot;
 use poletop_language::{CONTROLLER, Diagnostics, Gateways, Grid, Model, Program, RelationId, Row};
 use poletop_plan::{NodeId, PlanName};
 use poletop_reference::Reference;
 use rayon::prelude::*;
 
 pub use crate::atlas::{Atlas, Gateway, Output, Port, Site, SiteIndex};
+use crate::outgrown;
 use crate::scope::Scope;
-use crate::{Error, outgrown};
 
 pub struct World {
     pub atlas: Arc<Atlas>,
     /// With the facts in force. It is the whole grid, or an [excerpt](crate::excerpts).
     pub grid: Grid,
+    /// One of the programs, or their overview.
     pub in_force: Prepared,
-    shadow: OnceLock<Result<Prepared, Error>>,
     scopes: OnceLock<BTreeMap<PlanName, Scope>>,
 }
 
@@ -53,8 +52,8 @@ impl Prepared {
     }
 
     /// On some rows of the atlas's grid. A device whose gateway has no work is put at its controller's site.
-    fn on_excerpt(atlas: &Atlas, grid: &Grid) -> Result<Prepared, Diagnostics> {
-        let (program, model) = (atlas.program.clone(), Model::bind(&atlas.program, grid)?);
+    fn on_excerpt(atlas: &Atlas, program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
+        let model = Model::bind(&program, grid)?;
         let ids = gateway_ids(&program, &model, &Gateways::of_piece(&atlas.deployed, grid));
         let of_table = |(&table, gateways): (&RelationId, &Vec<NodeId>)| {
             let site = |(row, &gateway): (&Row, &NodeId)| {
@@ -128,15 +127,19 @@ impl Deref for World {
 
 impl World {
     pub fn new(atlas: Arc<Atlas>, program: Program, grid: Grid) -> Result<World, Diagnostics> {
+        // A gateway's site is chosen for all programs together.
+        if atlas.programs.len() > 1 {
+            return World::of_excerpt(atlas, program, grid);
+        }
         Ok(World::with(Prepared::on(program, &grid)?, atlas, grid))
     }
 
-    pub fn of_excerpt(atlas: Arc<Atlas>, grid: Grid) -> Result<World, Diagnostics> {
-        Ok(World::with(Prepared::on_excerpt(&atlas, &grid)?, atlas, grid))
+    pub fn of_excerpt(atlas: Arc<Atlas>, program: Program, grid: Grid) -> Result<World, Diagnostics> {
+        Ok(World::with(Prepared::on_excerpt(&atlas, program, &grid)?, atlas, grid))
     }
 
     fn with(in_force: Prepared, atlas: Arc<Atlas>, grid: Grid) -> World {
-        World { atlas, in_force, grid, shadow: OnceLock::new(), scopes: OnceLock::new() }
+        World { atlas, in_force, grid, scopes: OnceLock::new() }
     }
 
     /// The sites of its devices.
@@ -166,16 +169,5 @@ impl World {
             scopes
         });
         &all[&plan]
-    }
-
-    pub fn shadow(&self, snapshot: &Snapshot) -> Result<&Prepared, Error> {
-        let none = || Error::NotFound("there is no shadow program; store one with `poletop deploy --shadow`".into());
-        let text = snapshot.shadow().ok_or_else(none)?;
-        let prepare = || {
-            let program = poletop_language::check(&text.name, &text.text)?;
-            let grid = snapshot.grid_for(&program)?;
-            Ok(Prepared::on(program, &grid)?)
-        };
-        self.shadow.get_or_init(prepare).as_ref().map_err(Error::clone)
     }
 }

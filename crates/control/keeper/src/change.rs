@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use poletop_language::leave::{ALL_OTHERS, Leave};
-use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow, Sheet, counted};
-use poletop_plan::Revision;
+use poletop_language::{Diagnostics, Grid, MAX_PROGRAM_BYTES, NamedRow, Program, Sheet, counted};
 use poletop_plan::overrides::spell_bounds;
+use poletop_plan::{ProgramName, Remit, Revision};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::RetiredKeys;
+use crate::ledger::listed;
 use crate::text::printable;
 
 /// Of a change's statement, which the history keeps. Files are not in it, so this limits names and single rows.
@@ -31,14 +32,27 @@ impl ProgramText {
     pub fn fingerprint(&self) -> String {
         blake3::hash(self.text.as_bytes()).to_hex()[..FINGERPRINT_DIGITS].to_owned()
     }
+
+    /// The name after `program`, or `main`.
+    pub fn program(&self) -> ProgramName {
+        poletop_language::program_name(&self.text)
+    }
+
+    pub fn checked(&self) -> Result<Program, Diagnostics> {
+        poletop_language::check(&self.name, &self.text)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Change {
-    /// A new program, a new grid model, or both. The facts that operators have put or deleted stay so.
+    /// A new program, a new grid model, or both. It replaces only the program that the text names, which with no `program` line
+    /// is `main`. The facts that operators have put or deleted stay so.
     Deploy {
         program: Option<ProgramText>,
+        /// More programs, in the same revision. That is how to change a declaration which they share.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        beside: Vec<ProgramText>,
         /// The text of each CSV file, by its name without `.csv`.
         grid: Option<BTreeMap<String, String>>,
         /// Save it even if the boards that the grid declares cannot keep the promises with its plan.
@@ -49,7 +63,8 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         #[schema(value_type = BTreeMap<String, String>)]
         leave: Leave,
-        /// The revision that it was made from. It is refused if a program or a grid model has been deployed since.
+        /// The revision that it was made from. It is refused if what it replaces has been deployed since. While there is only
+        /// one program, that and the grid model count as one.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         based_on: Option<u64>,
         /// The facts whose rows it may leave without effect. The name `*` stands for all.
@@ -112,9 +127,15 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         all: bool,
     },
-    /// Deploys again the program and grid model of a revision: by default, those before the last deploy.
+    /// Deploys again a program, the grid model or both, as of a revision: by default, just before their last deploy.
+    /// If it names neither, it is of `main` or else the only program, and of the grid model too while there is only one.
     Rollback {
         to: Option<u64>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>)]
+        program: Option<ProgramName>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        grid: bool,
         /// As for a deploy.
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
         #[schema(value_type = BTreeMap<String, String>)]
@@ -126,7 +147,22 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         shelve: Vec<String>,
     },
-    /// Puts in force the program, the grid model, the facts and the shadow of a backup. No revocation is undone.
+    /// Takes a program out of force, unless it is the only one. Its facts are kept, and a rollback brings it back.
+    Remove {
+        #[schema(value_type = String)]
+        program: ProgramName,
+        /// As for a deploy, but an output can only be left `unwritten`.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[schema(value_type = BTreeMap<String, String>)]
+        leave: Leave,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        based_on: Option<u64>,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        shelve: Vec<String>,
+    },
+    /// Puts in force the programs, the grid model, the facts and the shadows of a backup. No revocation is undone.
     Restore {
         /// The file name that diagnostics and the history show.
         name: String,
@@ -140,9 +176,9 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         based_on: Option<u64>,
     },
-    /// Checks and stores a program without running it.
+    /// Checks and stores a program without running it. It is the shadow of the program that its text names.
     Shadow { program: ProgramText },
-    /// Deploys the shadow program, if it is still the one that was reviewed.
+    /// Deploys the shadow that was reviewed, if that is still stored.
     Promote {
         /// Of the program that was reviewed: the first 32 hex digits of its text's BLAKE3 hash.
         fingerprint: String,
@@ -160,8 +196,12 @@ pub enum Change {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         shelve: Vec<String>,
     },
-    /// Forgets the shadow program.
-    Drop,
+    /// Forgets the shadow of a program: by default, of `main` or else the only one.
+    Drop {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        #[schema(value_type = Option<String>)]
+        program: Option<ProgramName>,
+    },
     /// Gives a keeper's seat to another substation controller.
     ReplaceKeeper { old: String, new: String },
     /// Shuts a controller out for good. Its site moves to its standbys.
@@ -274,12 +314,14 @@ pub struct Request {
     pub operator: String,
     /// Over [`Change::statement`]. The driver has checked it; the keepers only keep it.
     pub signature: Vec<u8>,
+    /// What the operator's key is limited to, if it is.
+    pub remit: Option<Remit>,
 }
 
 impl Request {
     /// For a driver that has no operators to tell apart.
     pub fn unsigned(id: impl Into<String>, change: Change) -> Request {
-        Request { id: id.into(), change, operator: "operator".to_owned(), signature: Vec::new() }
+        Request { id: id.into(), change, operator: "operator".to_owned(), signature: Vec::new(), remit: None }
     }
 }
 
@@ -297,7 +339,26 @@ impl Change {
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
         let (insist, leave, based_on, shelve) = (false, Leave::new(), None, Vec::new());
-        Change::Deploy { program, grid: grid.map(files), insist, leave, based_on, shelve }
+        Change::Deploy { program, beside: Vec::new(), grid: grid.map(files), insist, leave, based_on, shelve }
+    }
+
+    /// Of all these programs, as one revision.
+    pub fn deploy_all(programs: Vec<ProgramText>, grid: Option<&Grid>) -> Change {
+        let mut programs = programs.into_iter();
+        let mut change = Change::deploy(programs.next(), grid);
+        if let Change::Deploy { beside, .. } = &mut change {
+            beside.extend(programs);
+        }
+        change
+    }
+
+    /// Those of the programs that it deploys, or stores as a shadow.
+    pub fn texts(&self) -> Vec<&ProgramText> {
+        match self {
+            Change::Deploy { program, beside, .. } => program.iter().chain(beside).collect(),
+            Change::Shadow { program } => vec![program],
+            _ => Vec::new(),
+        }
     }
 
     pub fn patch_grid(put: BTreeMap<String, String>, delete: BTreeMap<String, String>) -> Change {
@@ -305,7 +366,15 @@ impl Change {
     }
 
     pub fn rollback(to: Option<u64>) -> Change {
-        Change::Rollback { to, leave: Leave::new(), based_on: None, shelve: Vec::new() }
+        Change::rollback_of(None, false, to)
+    }
+
+    pub fn rollback_of(program: Option<ProgramName>, grid: bool, to: Option<u64>) -> Change {
+        Change::Rollback { to, program, grid, leave: Leave::new(), based_on: None, shelve: Vec::new() }
+    }
+
+    pub fn remove(program: ProgramName) -> Change {
+        Change::Remove { program, leave: Leave::new(), based_on: None, shelve: Vec::new() }
     }
 
     pub fn promote(fingerprint: String) -> Change {
@@ -322,6 +391,7 @@ impl Change {
         if let Change::Deploy { based_on, .. }
         | Change::PatchGrid { based_on, .. }
         | Change::Rollback { based_on, .. }
+        | Change::Remove { based_on, .. }
         | Change::Promote { based_on, .. }
         | Change::Restore { based_on, .. } = &mut self
         {
@@ -335,6 +405,7 @@ impl Change {
         if let Change::Deploy { shelve, .. }
         | Change::PatchGrid { shelve, .. }
         | Change::Rollback { shelve, .. }
+        | Change::Remove { shelve, .. }
         | Change::Promote { shelve, .. } = &mut self
         {
             *shelve = facts;
@@ -361,6 +432,7 @@ impl Change {
         if let Change::Deploy { leave, .. }
         | Change::PatchGrid { leave, .. }
         | Change::Rollback { leave, .. }
+        | Change::Remove { leave, .. }
         | Change::Promote { leave, .. }
         | Change::Restore { leave, .. } = &mut self
         {
@@ -375,6 +447,7 @@ impl Change {
             Change::Deploy { leave, based_on, shelve, .. }
             | Change::PatchGrid { leave, based_on, shelve, .. }
             | Change::Rollback { leave, based_on, shelve, .. }
+            | Change::Remove { leave, based_on, shelve, .. }
             | Change::Promote { leave, based_on, shelve, .. } => {
                 Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: shelve.clone() })
             }
@@ -417,7 +490,7 @@ impl Change {
         let at_most = |what, bytes, limit| {
             if bytes <= limit { Ok(()) } else { Err(format!("{what} may have {limit} bytes, and this has {bytes}")) }
         };
-        if let Change::Deploy { program: Some(program), .. } | Change::Shadow { program } = self {
+        for program in self.texts() {
             at_most("a program", program.text.len(), MAX_PROGRAM_BYTES)?;
         }
         at_most("apart from its files, a change", self.statement("").len(), MAX_STATEMENT_BYTES)
@@ -452,7 +525,8 @@ impl Change {
         let hashes =
             |files: &BTreeMap<String, String>| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect();
         let change = match self {
-            Change::Deploy { program, grid, insist, leave, based_on, shelve } => Change::Deploy {
+            Change::Deploy { program, beside, grid, insist, leave, based_on, shelve } => Change::Deploy {
+                beside: beside.iter().map(digest).collect(),
                 based_on: *based_on,
                 shelve: shelve.clone(),
                 leave: leave.clone(),
@@ -500,16 +574,34 @@ impl Change {
 /// Always one line, whatever the operator has put in it.
 impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&printable(&fmt::from_fn(|f| self.describe(f)).to_string()))
+        f.write_str(&self.in_words(&self.programs_named()))
     }
 }
 
 impl Change {
+    /// Those that it names, itself or in its texts. A promotion names only a fingerprint.
+    pub fn programs_named(&self) -> Vec<ProgramName> {
+        match self {
+            Change::Rollback { program, .. } | Change::Drop { program } => Vec::from_iter(program.clone()),
+            Change::Remove { program, .. } => vec![program.clone()],
+            _ => self.texts().into_iter().map(ProgramText::program).collect(),
+        }
+    }
+
+    /// As in `[market] deploy market.rules`. The name `main` by itself is left out, unless that is being removed.
+    pub(crate) fn in_words(&self, programs: &[ProgramName]) -> String {
+        let is_shown = programs.iter().any(|name| !name.is_main() || matches!(self, Change::Remove { .. }));
+        let label = if is_shown { format!("[{}] ", listed(programs)) } else { String::new() };
+        printable(&format!("{label}{}", fmt::from_fn(|f| self.describe(f))))
+    }
+
     fn describe(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Change::Deploy { program: None, .. } => write!(f, "deploy a grid model"),
-            Change::Deploy { program: Some(program), grid: None, .. } => write!(f, "deploy {}", program.name),
-            Change::Deploy { program: Some(program), .. } => write!(f, "deploy {} and a grid model", program.name),
+            Change::Deploy { program, grid, .. } => {
+                let model = (grid.is_some() || program.is_none()).then_some("a grid model");
+                let all = self.texts().into_iter().map(|it| it.name.as_str()).chain(model);
+                write!(f, "deploy {}", Vec::from_iter(all).join(" and "))
+            }
             Change::Put { relation, row, for_s: None, .. } => write!(f, "put {}", spell(relation, row)),
             Change::Put { relation, row, for_s: Some(s), .. } => write!(f, "put {} for {s} s", spell(relation, row)),
             Change::PutFile { relation, name, for_s: None, .. } => write!(f, "put {relation} from {name}"),
@@ -523,8 +615,16 @@ impl Change {
                     None => Ok(()),
                 }
             }
-            Change::Rollback { to: None, .. } => write!(f, "roll back the last deploy"),
-            Change::Rollback { to: Some(revision), .. } => write!(f, "roll back to revision {revision}"),
+            Change::Rollback { to, program, grid, .. } => {
+                let what = match (program, grid, to) {
+                    (None, true, _) => " the grid model",
+                    (Some(_), true, _) => " the program and the grid model",
+                    (_, false, None) => " the last deploy",
+                    (_, false, Some(_)) => "",
+                };
+                write!(f, "roll back{what}{}", to.map(|to| format!(" to revision {to}")).unwrap_or_default())
+            }
+            Change::Remove { .. } => write!(f, "remove the program"),
             Change::Restore { name, .. } => write!(f, "restore {name}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
             Change::Promote { fingerprint, .. } => write!(f, "promote the shadow program {fingerprint}"),
@@ -545,7 +645,7 @@ impl Change {
             Change::Lift { name, force, .. } => write!(f, "lift {name}{}", if *force { " by force" } else { "" }),
             Change::Schedule { relation, name, .. } => write!(f, "schedule {relation} from {name}"),
             Change::ClearSchedule { relation } => write!(f, "clear the schedule {relation}"),
-            Change::Drop => write!(f, "drop the shadow program"),
+            Change::Drop { .. } => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
             Change::RetireKeys { name, below } => {

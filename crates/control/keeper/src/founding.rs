@@ -3,6 +3,7 @@
 //! The keeper with the best log calls for pledges. To pledge, a keeper ends its incarnation and writes down the era's
 //! number. The founder then asks once more. Those who answer both times as the same incarnation were all out of every
 //! earlier era at one moment, and are so many that no earlier era can save anything again. `tests/model` checks this.
+//! `intact` says when fewer will do.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -89,7 +90,10 @@ impl Keeper {
             _ => false,
         };
         let may_count = |keeper| !self.reports().any(|(it, report)| it == keeper && will_not_count(report));
-        self.knows_of_a_leader() || self.has_an_abandoned_log() || !self.ledger().seats.can_found(may_count)
+        let is_vouched = |keeper| self.reports().any(|(it, report)| it == keeper && report.is_vouched);
+        self.knows_of_a_leader()
+            || self.has_an_abandoned_log()
+            || !self.may_found(&self.ledger().seats, may_count, is_vouched)
     }
 
     /// Whether the founder's keeper has been heard as a later incarnation. An earlier one had promised less.
@@ -115,7 +119,7 @@ impl Keeper {
         let is_free = |keeper| reports.get(&keeper).is_some_and(|report| report.standing.is_free());
         let is_possible = is_free(self.me)
             && seats.holder_of(self.me).is_some()
-            && seats.can_found(|keeper| is_free(keeper) && reports[&keeper].tip <= own.tip);
+            && self.may_found(seats, |it| is_free(it) && reports[&it].tip <= own.tip, |it| reports[&it].is_vouched);
         // Amid a change of seats, a keeper's new incarnation has no vote in the old one's seat.
         let can_vote = |seat: &Seat| {
             let report = reports.get(&seat.keeper.id()).filter(|report| report.incarnation == seat.holder);
@@ -199,6 +203,12 @@ impl Keeper {
         if report.standing != (Standing::Pledged { founder: me }) || report.tip > tip {
             return;
         }
+        // Every seat goes to one who pledged before the second round. A latecomer may have forgotten a later era since that began.
+        if !founding.pledges.contains_key(&from) {
+            founding.round = 0;
+            founding.unconfirmed.clear();
+            founding.confirmed.clear();
+        }
         let is_same = founding.pledges.entry(from).or_insert_with(|| report.clone()).incarnation == report.incarnation;
         if is_same && round == founding.round && founding.unconfirmed.remove(&from) {
             founding.confirmed.insert(from);
@@ -215,13 +225,21 @@ impl Keeper {
         if self.has_an_abandoned_log() || self.has_a_disputed_log() {
             return;
         }
-        let (Some(founding), Some(outside)) = (&mut self.founding, &self.outside) else { return };
-        let (seats, me) = (&outside.remnant.seats, self.me);
-        if founding.round == 0 && seats.can_found(|keeper| keeper == me || founding.pledges.contains_key(&keeper)) {
+        let (Some(founding), Some(outside)) = (&self.founding, &self.outside) else { return };
+        let are_enough = |counts: &dyn Fn(&NodeId) -> bool| {
+            self.may_found(
+                &outside.remnant.seats,
+                |it| it == self.me || counts(&it),
+                |it| founding.pledges[&it].is_vouched,
+            )
+        };
+        let has_pledges = founding.round == 0 && are_enough(&|keeper| founding.pledges.contains_key(keeper));
+        let is_confirmed = are_enough(&|keeper| founding.confirmed.contains(keeper));
+        if let Some(founding) = self.founding.as_mut().filter(|_| has_pledges) {
             founding.round = self.random.u64(1..);
             founding.unconfirmed = founding.pledges.keys().copied().collect();
             self.ask_around();
-        } else if seats.can_found(|keeper| keeper == me || founding.confirmed.contains(&keeper)) {
+        } else if is_confirmed {
             self.found();
         }
     }

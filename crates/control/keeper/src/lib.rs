@@ -23,6 +23,7 @@ mod driver;
 mod drivers;
 mod footprint;
 mod founding;
+mod intact;
 mod job;
 mod keys;
 mod later_rows;
@@ -31,6 +32,7 @@ mod log;
 mod migration;
 mod overrides;
 mod recalling;
+mod remits;
 mod rollout;
 mod room;
 mod routing;
@@ -41,6 +43,7 @@ mod signing_again;
 mod standing;
 mod status;
 mod successors;
+mod target;
 mod text;
 mod undone_since;
 mod wire;
@@ -59,13 +62,13 @@ pub use drivers::cannot_write;
 pub use job::{Compiled, Job, Planner, Sealed, Shelved, Transfer, Work, check_central_run};
 pub use keys::{KeyReader, RetiredKeys};
 pub use later_rows::LaterRows;
-pub use ledger::{Bounds, DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
+pub use ledger::{Bounds, Catalogue, DroppedOutput, Edition, FactRow, HISTORY_RECORDS, Linked, Record, Snapshot};
 pub use migration::{EarlierLogs, Migrated, Unmigrated};
 pub use overrides::{Census, CensusJob, CoverJob, Covered, HOW_TO_OVERRULE, OverrideInForce};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
 use raft::RawNode;
-pub use status::{CommandInDoubt, Compiling, Deployed, Held, Role, SeatStatus, Status};
+pub use status::{CommandInDoubt, Compiling, Deployed, Held, ProgramStatus, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
 
 use crate::chores::Chores;
@@ -102,6 +105,8 @@ pub struct Keeper {
     outside: Option<Outside>,
     founding: Option<Founding>,
     could_found_since: Option<Instant>,
+    /// See `intact`.
+    vouched_at: Option<Instant>,
     /// Since when it has led though it has been replaced, and the others could do without it.
     dispensable_since: Option<Instant>,
     /// Who was to stand for election first, at the last tick.
@@ -195,6 +200,7 @@ impl Keeper {
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,
+            vouched_at: None,
             dispensable_since: None,
             favourite: None,
             promised: found.promised,

@@ -38,7 +38,7 @@ impl Keeper {
     /// what an emergency calls for is never too large, unless it adds a row, or overrides have `gained` devices by it.
     pub(crate) fn lack_of_room_for(&self, edit: &Edit, gained: Size) -> Option<String> {
         let is_one_put = matches!(edit, Edit::Put(rows) if rows.len() == 1);
-        let is_exempt = edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Put(_)));
+        let is_exempt = edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(..) | Edit::Put(_)));
         if is_exempt && gained.encoded == 0 {
             return None;
         }

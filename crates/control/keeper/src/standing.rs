@@ -82,6 +82,7 @@ impl Keeper {
             tip: self.tip(),
             last_saved: self.last_saved(towards),
             promised: self.promised,
+            is_vouched: self.is_vouched_for(),
             kept: self.ledger().kept(),
             rumoured: self.rumoured.clone(),
             clock: (self.clock.source, self.clock.time),
@@ -108,6 +109,7 @@ impl Keeper {
         if self.has_leader() || self.is_dormant() {
             self.content_at = self.now;
         }
+        self.vouched_at = self.vouched_at.filter(|_| !self.has_leader());
         let is_heard = |keeper| keeper == self.me || self.reports().any(|(it, _)| it == keeper);
         if !self.ledger().seats.can_elect(|seat| is_heard(seat.keeper.id())) {
             self.outnumbered_at = self.now;

@@ -1,13 +1,13 @@
 //! How a keeper stands, in words for an operator. It can say this with no leader, which is when it matters most.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::{Contact, DeviceName, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ledger::{Hold, Incarnation};
+use crate::ledger::{Catalogue, Hold, Incarnation};
 use crate::text::{printable, shortened};
 use crate::wire::{Body, Standing};
 use crate::{Action, Keeper, OverrideInForce, ProgramText, Record, RetiredKeys, Snapshot, Unavailable};
@@ -26,8 +26,13 @@ pub struct Status {
     pub role: Role,
     pub leader: Option<String>,
     pub revision: u64,
+    /// The files of the programs in force, and the last deploy of any, or of the grid model.
     pub program: Option<Deployed>,
+    /// That of `main`, or with no such program the only one.
     pub shadow: Option<Deployed>,
+    /// Each that is in force or has a shadow, by its name.
+    #[serde(default)]
+    pub programs: BTreeMap<String, ProgramStatus>,
     pub keepers: Vec<SeatStatus>,
     pub revoked: Vec<String>,
     /// Absent from an older build's answer, as during an upgrade.
@@ -106,6 +111,37 @@ pub struct Deployed {
     pub revision: u64,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ProgramStatus {
+    pub in_force: Option<Deployed>,
+    pub shadow: Option<Deployed>,
+}
+
+impl Deployed {
+    pub fn new(revision: Revision, text: &ProgramText) -> Deployed {
+        Deployed { name: text.name.clone(), revision: revision.0 }
+    }
+
+    /// With the files of all the programs that were in force then.
+    pub fn all(revision: Revision, programs: &Catalogue) -> Deployed {
+        let names = Vec::from_iter(programs.at(revision).map(|(.., text)| text.name.as_str()));
+        Deployed { name: names.join(", "), revision: revision.0 }
+    }
+}
+
+impl ProgramStatus {
+    fn of_each(programs: &Catalogue) -> BTreeMap<String, ProgramStatus> {
+        let mut all = BTreeMap::<String, ProgramStatus>::new();
+        for (name, revision, text) in programs.in_force() {
+            all.entry(name.to_string()).or_default().in_force = Some(Deployed::new(revision, text));
+        }
+        for (name, shadow) in &programs.shadows {
+            all.entry(name.to_string()).or_default().shadow = Some(Deployed::new(shadow.revision, &shadow.text));
+        }
+        all
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SeatStatus {
     pub name: String,
@@ -166,7 +202,7 @@ impl Keeper {
     pub fn status(&self) -> Status {
         let (ledger, mut listed) = (self.ledger(), BTreeSet::new());
         let content = &ledger.content;
-        let deployed = |at: Revision, program: &ProgramText| Deployed { name: program.name.clone(), revision: at.0 };
+        let programs = ProgramStatus::of_each(&content.programs);
         let seat = |keeper: &Contact| SeatStatus {
             name: keeper.name.to_string(),
             role: self.role_shown_for(keeper),
@@ -188,8 +224,9 @@ impl Keeper {
             role: self.role(),
             leader: self.leader().map(|leader| leader.name.to_string()),
             revision: ledger.revision.0,
-            program: content.deploys.last().map(|deploy| deployed(deploy.revision, &deploy.program)),
-            shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
+            program: content.deploys.last().map(|it| Deployed::all(it.revision, &content.programs)),
+            shadow: content.programs.unnamed_shadow().ok().and_then(|name| programs.get(name.as_str())?.shadow.clone()),
+            programs,
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
             compiling: self.desk.compiling(self.now),
             under_way: self.under_way(),
@@ -311,6 +348,7 @@ impl Keeper {
         all.chain(self.ledger().alarms())
             .chain(self.alarm_of_missing_devices())
             .chain(self.alarm_of_lost_schedules())
+            .chain(self.way_out())
             .filter(|alarm| listed.insert(alarm.clone()))
             .collect()
     }

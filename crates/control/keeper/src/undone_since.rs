@@ -4,6 +4,7 @@ use poletop_plan::Revision;
 
 use crate::Change;
 use crate::ledger::{Content, facts};
+use crate::target::Target;
 
 /// The warning for a change that was saved as this revision. It is empty if nothing has undone that.
 pub fn warning(content: &Content, change: &Change, saved_as: Revision) -> String {
@@ -23,12 +24,19 @@ pub fn warning(content: &Content, change: &Change, saved_as: Revision) -> String
         {
             "a row with its key has been put since, and IS in force"
         }
-        Change::Deploy { .. } | Change::Rollback { .. } | Change::Promote { .. } | Change::Restore { .. }
-            if content.deploys_but_for_patches().next().is_some_and(|it| it.revision > saved_as) =>
+        Change::Deploy { .. }
+        | Change::Rollback { .. }
+        | Change::Remove { .. }
+        | Change::Promote { .. }
+        | Change::Restore { .. }
+            if Target::of_deploy(saved_as, content)
+                .is_none_or(|it| it.widened(content).last_deploy(content) > Some(saved_as)) =>
         {
             "another deploy has since taken its place"
         }
-        Change::Shadow { .. } if content.shadow.as_ref().is_none_or(|(revision, _)| *revision > saved_as) => {
+        Change::Shadow { program }
+            if content.programs.shadows.get(&program.program()).is_none_or(|it| it.revision > saved_as) =>
+        {
             "it is no longer the shadow"
         }
         _ => return String::new(),

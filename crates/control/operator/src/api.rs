@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use poletop_keeper::Snapshot;
 pub use poletop_keeper::{
-    Answer, Change, Deployed, FactRow, Held, ListedRow, OverrideInForce, ProgramText, Record, ScheduleInForce,
-    SeatStatus, Status, Unavailable,
+    Answer, Change, Deployed, FactRow, Held, ListedRow, OverrideInForce, ProgramStatus, ProgramText, Record,
+    ScheduleInForce, SeatStatus, Status, Unavailable,
 };
 use poletop_plan::evidence::Standing;
 pub use poletop_plan::overrides::STOP;
@@ -76,8 +77,31 @@ pub struct HistoryQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Programs {
     pub revision: u64,
+    /// These two are of `main`, or else of the only program.
     pub in_force: Option<ProgramText>,
     pub shadow: Option<ProgramText>,
+    /// Each that is in force or has a shadow, by its name.
+    #[serde(default)]
+    pub programs: BTreeMap<String, ProgramTexts>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct ProgramTexts {
+    pub in_force: Option<ProgramText>,
+    pub shadow: Option<ProgramText>,
+}
+
+impl Programs {
+    pub fn of(now: &Snapshot) -> Programs {
+        let mut programs = BTreeMap::<_, ProgramTexts>::new();
+        for (name, _, text) in now.programs().in_force() {
+            programs.entry(name.to_string()).or_default().in_force = Some(ProgramText::clone(text));
+        }
+        for (name, shadow) in &now.programs().shadows {
+            programs.entry(name.to_string()).or_default().shadow = Some(ProgramText::clone(&shadow.text));
+        }
+        Programs { revision: now.revision.0, in_force: now.program().cloned(), shadow: now.shadow().cloned(), programs }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -146,9 +170,11 @@ pub struct TimetableQuery {
 /// Those who operate work within the program. Changing it, or the cluster, is for those who administer.
 pub fn access_needed(change: &Change) -> Access {
     match change {
-        Change::Put { .. } | Change::PutFile { .. } | Change::Delete { .. } | Change::Shadow { .. } | Change::Drop => {
-            Access::Operate
-        }
+        Change::Put { .. }
+        | Change::PutFile { .. }
+        | Change::Delete { .. }
+        | Change::Shadow { .. }
+        | Change::Drop { .. } => Access::Operate,
         Change::Schedule { .. } | Change::ClearSchedule { .. } => Access::Operate,
         Change::SendCommand { .. } | Change::DismissCommand { .. } => Access::Operate,
         Change::Override { .. } | Change::Stop { .. } | Change::Lift { force: false, .. } => Access::Operate,
@@ -156,6 +182,7 @@ pub fn access_needed(change: &Change) -> Access {
         | Change::PatchGrid { .. }
         | Change::Lift { force: true, .. }
         | Change::Rollback { .. }
+        | Change::Remove { .. }
         | Change::Restore { .. }
         | Change::Promote { .. }
         | Change::ReplaceKeeper { .. }

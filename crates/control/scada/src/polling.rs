@@ -100,7 +100,12 @@ impl Query {
         let mut columns = Vec::new();
         if points().any(|point| !point.row.is_empty()) {
             let relations = client.relations().map_err(|error| error.to_string())?.relations;
-            columns.extend(relations.into_iter().filter(|it| it.name == self.relation).flat_map(|it| it.columns));
+            // A view of a named program may be asked for without that name.
+            let is_short = |name: &str| name.split_once('.').is_some_and(|(_, own)| own == self.relation);
+            let named = relations.iter().find(|it| it.name == self.relation);
+            columns.extend(
+                named.or(relations.iter().find(|it| is_short(&it.name))).into_iter().flat_map(|it| it.columns.clone()),
+            );
         }
         let key = |point: &Point| match point.row.is_empty() {
             true => point.key.clone(),

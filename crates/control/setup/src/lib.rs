@@ -3,4 +3,4 @@
 pub mod init;
 mod membership;
 
-pub use membership::{Member, Membership, controller_sheet, crowded_substation};
+pub use membership::{Member, Membership, controller_sheet, crowded_substation, shared_substations};

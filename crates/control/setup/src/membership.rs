@@ -70,14 +70,25 @@ impl Membership {
     }
 }
 
-/// The substation whose loss would take a majority of these keepers, in a grid that has several. A pole is in none.
+/// The substation whose loss would take a majority of these keepers, in a grid that has several.
 pub fn crowded_substation(grid: &Grid, keepers: &[String]) -> Result<Option<String>> {
-    let mut counts = BTreeMap::<String, usize>::new();
+    let sites = by_substation(grid, keepers)?;
+    let has_several = sites.len() > 1;
+    Ok(sites.into_iter().find(|(_, there)| has_several && 2 * there.len() > keepers.len()).map(|(area, _)| area))
+}
+
+/// Each substation that has more than one of these keepers, with those.
+pub fn shared_substations(grid: &Grid, keepers: &[String]) -> Result<Vec<(String, Vec<String>)>> {
+    Ok(by_substation(grid, keepers)?.into_iter().filter(|(_, there)| there.len() > 1).collect())
+}
+
+/// A pole is in none.
+fn by_substation(grid: &Grid, keepers: &[String]) -> Result<BTreeMap<String, Vec<String>>> {
+    let mut sites = BTreeMap::<String, Vec<String>>::new();
     for member in read_members(controller_sheet(grid)?)?.into_iter().filter(|it| it.role == Role::Substation) {
-        *counts.entry(member.area).or_default() += usize::from(keepers.contains(&member.name));
+        sites.entry(member.area).or_default().extend(Some(member.name).filter(|name| keepers.contains(name)));
     }
-    let has_several = counts.len() > 1;
-    Ok(counts.into_iter().find(|&(_, count)| has_several && 2 * count > keepers.len()).map(|(area, _)| area))
+    Ok(sites)
 }
 
 pub fn controller_sheet(grid: &Grid) -> Result<&Sheet> {

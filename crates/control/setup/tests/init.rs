@@ -38,6 +38,17 @@ fn keepers_are_spread_over_areas_and_made_up_with_poles() {
 }
 
 #[test]
+fn keepers_share_a_substation_only_if_there_are_too_few_and_those_are_named() {
+    let shared = |areas: &str| {
+        let rows = areas.chars().map(|area| format!(" {area}1,{area},substation {area}2,{area},substation"));
+        let grid = grid(&format!("id,substation,kind{}", String::from_iter(rows)));
+        poletop_setup::shared_substations(&grid, &Membership::of(&grid).unwrap().keepers).unwrap()
+    };
+    assert_eq!(shared("abcde"), []);
+    assert_eq!(shared("abcd"), [("a".to_owned(), vec!["a1".to_owned(), "a2".to_owned()])]);
+}
+
+#[test]
 fn a_majority_of_keepers_in_one_of_two_substations_is_found_and_a_pole_can_break_the_tie() {
     let grid = grid(
         "id,substation,kind a1,a,substation a2,a,substation a3,a,substation b1,b,substation b2,b,substation p,b,pole",
@@ -329,7 +340,8 @@ fn a_second_run_tells_every_profile_of_new_keepers_and_keeps_its_historian() {
     let (_folder, out) = scratch();
     let first = grid("id,substation,kind s,a,substation");
     let mut book = AddressBook::new(&first, &out, 7400).unwrap();
-    let options = Options { operators: vec![("ann".into(), Access::Operate)], ..Options::default() };
+    let options =
+        Options { operators: vec![poletop_trust::Identity::operator("ann", Access::Operate)], ..Options::default() };
     init(&first, &out, &options, |member| book.place(member)).unwrap();
     let (paths, historian) = ([out.operator("ann"), out.profile(Access::View)], Some("history:7450".to_owned()));
     for path in &paths {
@@ -376,7 +388,8 @@ fn a_second_run_can_promote_a_person_and_does_not_pretend_to_demote_one() {
     let ((_folder, out), grid) = (scratch(), grid("id,substation,kind s,a,substation"));
     for (access, is_done) in [(Access::View, true), (Access::Operate, true), (Access::View, false)] {
         let mut book = AddressBook::new(&grid, &out, 7400).unwrap();
-        let options = Options { operators: vec![("ann".into(), access)], ..Options::default() };
+        let options =
+            Options { operators: vec![poletop_trust::Identity::operator("ann", access)], ..Options::default() };
         assert_eq!(init(&grid, &out, &options, |member| book.place(member)).is_ok(), is_done);
     }
 }

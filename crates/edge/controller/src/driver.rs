@@ -39,6 +39,7 @@ pub struct Stored {
     /// As in [`Action::StoreShelf`].
     pub shelf: Vec<Parcel>,
     pub directives: StoredDirectives,
+    pub doorbells: Vec<link::Doorbell>,
 }
 
 /// The overrides and the manifests of the sites that a controller keeps.
@@ -90,6 +91,8 @@ pub enum Action {
     StoreEvidence(Vec<SealedSlice>),
     /// In place of the last. Nothing waits for it, and it may fail.
     StoreDirectives(StoredDirectives),
+    /// The same.
+    StoreDoorbells(Vec<link::Doorbell>),
     /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
     PermitRequests {
         relay: NodeId,

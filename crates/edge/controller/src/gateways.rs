@@ -2,6 +2,7 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{
@@ -12,7 +13,8 @@ use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt, Remit};
 use poletop_protocol::record::{self, RecordTalk};
-use poletop_protocol::timing::LATE;
+use poletop_protocol::timing::{HANDOVER, LATE, PATIENCE};
+use rustc_hash::FxHashMap;
 
 use crate::Instant;
 use crate::atoms::Atoms;
@@ -87,12 +89,14 @@ pub struct Gateways {
     reminders: BTreeMap<NodeId, (Revision, Instant, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
-    /// See [`Receipt::remit`].
-    remits: BTreeMap<NodeId, Remit>,
+    /// See [`Receipt::remit`]. Each is with the start that gave it, whose frames may raise its revision.
+    remits: BTreeMap<NodeId, (Remit, u64)>,
     records: BTreeMap<NodeId, record::Kept>,
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
     joined: BTreeMap<NodeId, Joined>,
+    /// When each site's gateways will have had time to take its newest slice.
+    audits: BTreeMap<SiteId, (Instant, Arc<Slice>)>,
     atoms: Atoms,
     pub deposits: Deposits,
 }
@@ -123,25 +127,39 @@ struct Joined {
 
 impl Gateways {
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
-    pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, stock: &Stock, out: &mut Outside) {
+    pub fn announce(
+        &mut self,
+        (old, slice): (Option<&Slice>, &Arc<Slice>),
+        sealed: &SealedSlice,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
         let before = stock.current().find(|kept| kept.label.site == slice.label.site);
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         self.atoms.follow(slice);
+        self.audits.entry(slice.label.site).or_insert((out.now + HANDOVER, slice.clone())).1 = slice.clone();
         if let Some(before) = before {
             self.note_moves(before, sealed, stock);
         }
         if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
-            for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
+            let old = old.into_iter().flat_map(Slice::assignments).map(|it| (NodeId::of(&it.gateway), it));
+            let old = BTreeMap::from_iter(old);
+            for (gateway, mut excerpt) in Assignments::of(slice).excerpts(sealed) {
+                if let Some(old) = old.get(&gateway).filter(|_| self.reported.get(&gateway) > Some(&Revision(0))) {
+                    excerpt = excerpt.abridged(old);
+                }
                 let ages = ages(&sealed.label, None, self.joined.get(&gateway), stock, out.now);
                 let narrowed = self.atoms.narrowings(&slice.label, gateway, self.reported.get(&gateway).copied());
                 out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages, narrowed));
             }
         }
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
-        for &gateway in sealed.gateways.iter().chain(before.iter().flat_map(|before| before.gateways.iter())) {
-            let (revision, due, _) =
-                self.reminders.entry(gateway).or_insert((slice.label.revision, at, at + REMINDER_PERIOD));
-            (*revision, *due) = (slice.label.revision.max(*revision), at.min(*due));
+        // One that has left may have done so in a slice that never came here, and have an older assignment than this slice.
+        let former =
+            before.iter().flat_map(|it| it.gateways.iter().map(|gateway| (gateway, Revision(it.label.revision.0 + 1))));
+        for (&gateway, newer) in sealed.gateways.iter().map(|it| (it, slice.label.revision)).chain(former) {
+            let (revision, due, _) = self.reminders.entry(gateway).or_insert((newer, at, at + REMINDER_PERIOD));
+            (*revision, *due) = (newer.max(*revision), at.min(*due));
         }
     }
 
@@ -218,23 +236,56 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
-        self.remits.extend(check_in.remit.map(|remit| (gateway, remit)));
-        let remit = self.remits.get(&gateway).copied();
+        self.remits.extend(check_in.remit.map(|remit| (gateway, (remit, sender.boot))));
+        let remit = self.remits.get(&gateway).map(|&(remit, _)| remit);
         let record = self.records.get(&gateway).map(record::Kept::name).unwrap_or_default();
         let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, remit, record };
         out.links.send(gateway, Message::Receipt(receipt));
         self.deposits.offer(gateway, stock, out);
     }
 
+    /// Those of the site that are heard, and still lack a plan that they have had time to take. `plans` are as their frames show.
+    pub fn behind(
+        &self,
+        site: SiteId,
+        parts: &Parts,
+        plans: &FxHashMap<NodeId, (Revision, u64)>,
+        out: &Outside,
+    ) -> Vec<NodeId> {
+        let is_behind = |&(gateway, due): &(NodeId, Revision)| {
+            let is_heard = out.links.last_sign_of(gateway).is_some_and(|at| out.now - at < HANDOVER + PATIENCE);
+            is_heard
+                && plans.get(&gateway).map(|it| &it.0).max(self.reported.get(&gateway)).is_some_and(|&has| has < due)
+        };
+        let is_computing = parts.in_use_at(site, out.now).next().is_some();
+        let behind = parts.plans_due_at(site, HANDOVER, out.now).filter(|it| is_computing && is_behind(it));
+        Vec::from_iter(BTreeSet::from_iter(behind.map(|(gateway, _)| gateway)))
+    }
+
     pub fn advance(&mut self, parts: &Parts, out: &mut Outside) {
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
         let plans = LazyCell::new(|| parts.plans_of_gateways());
+        for (site, (_, slice)) in Vec::from_iter(self.audits.extract_if(.., |_, (due, _)| *due <= out.now)) {
+            let behind = self.behind(site, parts, &plans, out);
+            let names = slice.parts.iter().flat_map(|part| &part.gateways).map(|leaf| &*leaf.name);
+            for name in
+                BTreeSet::from_iter(names.filter(|name| !behind.is_empty() && behind.contains(&NodeId::of(name))))
+            {
+                out.notice(format!("gateway {name} is heard, and has not taken revision {}", slice.label.revision));
+            }
+        }
         self.reminders.retain(|&gateway, (revision, due, _)| {
             if *due <= out.now {
                 let reported = self.reported.get(&gateway);
                 // A twin may have carried the frame, and must not be able to hide its own revocation.
                 let is_believed = reported.is_some_and(|it| it.generation() == revision.generation());
-                if reported >= Some(revision) || is_believed && plans.get(&gateway) >= Some(revision) {
+                if reported >= Some(revision) {
+                    return false;
+                }
+                if let Some(&(_, boot)) = plans.get(&gateway).filter(|it| is_believed && it.0 >= *revision) {
+                    if let Some((remit, _)) = self.remits.get_mut(&gateway).filter(|it| it.1 == boot) {
+                        remit.revision = remit.revision.max(*revision);
+                    }
                     return false;
                 }
                 if out.links.heard(gateway).is_none() {

@@ -1,23 +1,24 @@
 //! Every part that this controller hosts. One that has heard nothing lately costs only its plan.
 //!
-//! A new slice does not stop the old one's parts. Gateways go on using an old plan until the new one serves them as
-//! well, and when the last has stopped, the old tree falls silent by itself.
+//! A new slice does not stop the old one's plans. Gateways go on using an old plan until the new one serves them as well. Plans that
+//! have one tree share its edges and tables. A tree that has been replaced falls silent by itself, when the last gateway has left it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, Part, Revision, SiteId, Slice};
-use poletop_protocol::edge::{Header, Kind};
+use poletop_plan::{NodeId, Part, PlanName, Revision, SiteId, Slice, TreeName};
+use poletop_protocol::edge::{Dated, Header, Kind, Up};
 use poletop_protocol::host::Mirror;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Message, Note};
+use poletop_protocol::plans::most_words_of_all;
 use poletop_protocol::timing::HANDOVER;
 use rustc_hash::FxHashMap;
 
 use crate::Instant;
 use crate::outside::Outside;
-use crate::running::{Port, Running, most_words_of_a_choice};
+use crate::running::{Port, Running, most_words_of_a_choice, readings_for};
 
 /// How long an old plan's part is kept, unless it is still hearing anything.
 const OVERLAP: Duration = Duration::from_secs(10);
@@ -42,13 +43,12 @@ pub struct Parts {
 }
 
 struct Slot {
-    part: Arc<Part>,
-    /// The newest slice that had the part. It says who the neighbours' hosts are.
+    /// Oldest first. There is at least one.
+    plans: Vec<Plan>,
+    /// The newest slice that had any of them. It says who the neighbours' hosts are.
     slice: Arc<Slice>,
     /// The end of the handover, if it has replaced a part that was in use.
     takes_over_until: Instant,
-    /// When a slice came that does not have it.
-    superseded: Option<Instant>,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
     dismissed: Vec<Instant>,
     running: Option<Box<Running>>,
@@ -58,9 +58,41 @@ struct Slot {
     chosen: Instant,
 }
 
-impl Slot {
+struct Plan {
+    part: Arc<Part>,
+    /// That of the newest slice that had it.
+    version: (SiteId, Revision),
+    /// When it came, and when a slice came that does not have it.
+    came: Instant,
+    superseded: Option<Instant>,
+}
+
+impl Plan {
     fn is_older_than(&self, age: Duration, now: Instant) -> bool {
         self.superseded.is_some_and(|since| now - since > age)
+    }
+}
+
+impl Slot {
+    /// Under its newest plan.
+    fn part(&self) -> &Arc<Part> {
+        &self.plans[self.plans.len() - 1].part
+    }
+
+    fn parts(&self) -> Vec<Arc<Part>> {
+        self.plans.iter().map(|plan| plan.part.clone()).collect()
+    }
+
+    /// Whether the site's newest slice has it.
+    fn is_current(&self) -> bool {
+        self.plans.iter().any(|plan| plan.superseded.is_none())
+    }
+
+    fn tell_of_its_plans(&mut self) {
+        let parts = self.parts();
+        if let Some(running) = &mut self.running {
+            running.follow_plans(parts);
+        }
     }
 
     fn in_use(&self, now: Instant) -> Option<&Running> {
@@ -69,8 +101,8 @@ impl Slot {
 
     /// `None` if there is no memory for it.
     fn run(&mut self, out: &Outside) -> Option<&mut Running> {
-        if self.running.is_none() && self.part.bytes_to_run() <= out.memory.spare() {
-            let running = self.running.insert(Box::new(Running::new(self.part.clone(), &self.slice, out)));
+        if self.running.is_none() && self.part().bytes_to_run() <= out.memory.spare() {
+            let running = self.running.insert(Box::new(Running::new(self.parts(), &self.slice, out)));
             if out.now < self.takes_over_until {
                 running.begin_quietly(out.now);
             }
@@ -87,19 +119,15 @@ impl Slot {
         }
     }
 
-    fn version(&self) -> (SiteId, Revision) {
-        (self.slice.label.site, self.slice.label.revision)
-    }
-
     /// After the handover a gateway that has left the site cannot keep an old plan in use.
     fn turns_away(&self, port: Port, now: Instant) -> bool {
-        port.gateway_of(&self.part).and_then(|place| self.dismissed.get(place)).is_some_and(|&time| time < now)
+        port.gateway_of(self.part()).and_then(|place| self.dismissed.get(place)).is_some_and(|&time| time < now)
     }
 }
 
 fn channels_below(part: &Part) -> impl Iterator<Item = Channel> {
     let positions = part.children.iter().map(|child| child.position).chain(part.gateways.iter().map(|it| it.position));
-    positions.map(|child| Channel { plan: part.plan, child })
+    positions.map(|child| Channel { tree: part.tree, child })
 }
 
 impl Parts {
@@ -110,19 +138,24 @@ impl Parts {
     /// Those of one site, each with whether the site's newest slice has it.
     pub fn in_use_at(&self, site: SiteId, now: Instant) -> impl Iterator<Item = (&Running, bool)> {
         let slots = self.slots.values().filter(move |slot| slot.slice.label.site == site);
-        slots.filter_map(move |slot| Some((slot.in_use(now)?, slot.superseded.is_none())))
+        slots.filter_map(move |slot| Some((slot.in_use(now)?, slot.is_current())))
     }
 
-    /// For each gateway, the revision of the newest plan under which a frame of its own is here.
-    pub fn plans_of_gateways(&self) -> FxHashMap<NodeId, Revision> {
-        let mut plans = FxHashMap::<_, Revision>::default();
-        for Slot { part, running, .. } in self.slots.values() {
-            for gateway in running.iter().flat_map(|running| running.gateways_heard()) {
-                let newest = plans.entry(gateway).or_default();
-                *newest = part.revision.max(*newest);
-            }
+    /// For each gateway, the revision of the newest plan under which a frame of its own is here, and the start that made that.
+    pub fn plans_of_gateways(&self) -> FxHashMap<NodeId, (Revision, u64)> {
+        let mut plans = FxHashMap::<_, (Revision, u64)>::default();
+        for heard in self.slots.values().flat_map(|slot| &slot.running).flat_map(|it| it.gateways_heard()) {
+            let newest = plans.entry(heard.host).or_default();
+            *newest = (heard.frame.latest(), heard.boot).max(*newest);
         }
         plans
+    }
+
+    /// Each gateway of the site, with the newest of its plans that has been here for this long.
+    pub fn plans_due_at(&self, site: SiteId, age: Duration, now: Instant) -> impl Iterator<Item = (NodeId, Revision)> {
+        let slots = self.slots.values().filter(move |slot| slot.slice.label.site == site && slot.is_current());
+        let plans = slots.filter_map(move |slot| slot.plans.iter().rfind(|plan| now - plan.came >= age));
+        plans.flat_map(|Plan { part, .. }| part.gateways.iter().map(|leaf| (NodeId::of(&leaf.name), part.revision)))
     }
 
     /// Takes a site's newest slice, or `None` if this controller may no longer host the site.
@@ -131,28 +164,40 @@ impl Parts {
         let gateways = slice.into_iter().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
         let staying: BTreeSet<&str> = gateways.map(|leaf| &*leaf.name).collect();
         for slot in self.slots.values_mut().filter(|slot| slot.slice.label.site == site) {
-            slot.superseded.get_or_insert(now);
-            slot.dismissed.resize(slot.part.gateways.len(), Instant::NEVER);
-            for (time, leaf) in slot.dismissed.iter_mut().zip(&slot.part.gateways) {
+            slot.plans.iter_mut().for_each(|plan| _ = plan.superseded.get_or_insert(now));
+            let part = slot.part().clone();
+            slot.dismissed.resize(part.gateways.len(), Instant::NEVER);
+            for (time, leaf) in slot.dismissed.iter_mut().zip(&part.gateways) {
                 *time = if staying.contains(&*leaf.name) { Instant::NEVER } else { (now + HANDOVER).min(*time) };
             }
         }
         let Some(slice) = slice else { return };
         let takes_over_until = self.in_use_at(site, now).next().map_or(Instant::LONG_AGO, |_| now + HANDOVER);
         for part in &slice.parts {
-            let key = Channel { plan: part.plan, child: part.position };
+            let key = Channel { tree: part.tree, child: part.position };
+            // Only a thief would give two shapes one name.
+            if self
+                .slots
+                .get(&key)
+                .is_some_and(|slot| slot.slice.label.site != site || slot.part().shape() != part.shape())
+            {
+                self.remove(key);
+            }
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let slot = self.slots.entry(key).or_insert_with(|| Slot {
-                part: part.clone(),
+                plans: Vec::new(),
                 slice: slice.clone(),
                 takes_over_until,
-                superseded: None,
                 dismissed: Vec::new(),
                 running: None,
                 due: Instant::NEVER,
                 chosen: Instant::LONG_AGO,
             });
-            (slot.slice, slot.superseded, slot.dismissed) = (slice.clone(), None, Vec::new());
+            let came = slot.plans.iter().find(|plan| plan.part.plan == part.plan).map_or(now, |plan| plan.came);
+            slot.plans.retain(|plan| plan.part.revision < part.revision);
+            slot.plans.push(Plan { part: part.clone(), version: (site, slice.label.revision), came, superseded: None });
+            (slot.slice, slot.dismissed) = (slice.clone(), Vec::new());
+            slot.tell_of_its_plans();
             if let Some(running) = &mut slot.running {
                 running.follow_hosts(slice, out);
                 self.stirred.push(key);
@@ -163,10 +208,11 @@ impl Parts {
     /// What each neighbour's host and each gateway has reason to send, under old plans too.
     pub fn expected(&self) -> BTreeMap<NodeId, Expected> {
         let mut expected = BTreeMap::<_, Expected>::new();
-        for Slot { part, slice, .. } in self.slots.values() {
-            let of_a_choice = most_words_of_a_choice(part);
+        for slot @ Slot { plans, slice, .. } in self.slots.values() {
+            let (part, of_a_choice) = (slot.part(), plans.iter().map(|plan| most_words_of_a_choice(&plan.part)).max());
+            let of_a_choice = of_a_choice.unwrap_or_default();
             for port in Port::all(part) {
-                let words = port.most_words(part);
+                let words = most_words_of_all(plans.iter().map(|plan| port.most_words(&plan.part)));
                 port.hosts(part, slice).into_iter().for_each(|host| expected.entry(host).or_default().add_edge(words));
                 // A twin passes on each child's frames, and choices, which have a few words for each child.
                 let words = words.max(of_a_choice);
@@ -179,20 +225,39 @@ impl Parts {
     /// Forgets the parts of old plans. `newest` is the highest revision that is known.
     pub fn retire(&mut self, now: Instant, newest: Revision) {
         self.told.clear();
-        let long: BTreeSet<_> =
-            self.slots.values().filter(|slot| slot.is_older_than(LONG_OVERLAP, now)).map(Slot::version).collect();
-        let is_over = |_: &Channel, slot: &mut Slot| {
-            let is_unused = slot.running.as_ref().is_none_or(|running| running.is_deserted(now));
-            let (site, revision) = slot.version();
-            let may_stay_long = || {
-                let older = long.range((site, Revision(0))..(site, revision));
-                revision.generation() == newest.generation() && older.count() < MOST_LONG_OVERLAPS
+        let plans = self.slots.values().flat_map(|slot| &slot.plans);
+        let long: BTreeSet<_> = plans.filter(|it| it.is_older_than(LONG_OVERLAP, now)).map(|it| it.version).collect();
+        let mut empty = Vec::new();
+        for (&key, slot) in &mut self.slots {
+            let running = slot.running.as_ref().filter(|running| !running.is_quiet(now));
+            let (last, count) = (slot.part().revision, slot.plans.len());
+            let is_over = |plan: &Plan| {
+                let is_used =
+                    running.is_some_and(|it| plan.part.revision == last || it.has_a_use_for(plan.part.revision));
+                let (site, revision) = plan.version;
+                let may_stay_long = || {
+                    let older = long.range((site, Revision(0))..(site, revision));
+                    revision.generation() == newest.generation() && older.count() < MOST_LONG_OVERLAPS
+                };
+                plan.is_older_than(OVERLAP, now) && !is_used
+                    || plan.is_older_than(LONG_OVERLAP, now) && !may_stay_long()
             };
-            slot.is_older_than(OVERLAP, now) && is_unused || slot.is_older_than(LONG_OVERLAP, now) && !may_stay_long()
-        };
-        for (key, slot) in self.slots.extract_if(.., is_over).collect::<Vec<_>>() {
+            if slot.plans.iter().all(is_over) {
+                empty.push(key);
+                continue;
+            }
+            slot.plans.retain(|plan| !is_over(plan));
+            if slot.plans.len() < count {
+                slot.tell_of_its_plans();
+            }
+        }
+        empty.into_iter().for_each(|key| self.remove(key));
+    }
+
+    fn remove(&mut self, key: Channel) {
+        if let Some(slot) = self.slots.remove(&key) {
             self.agenda.remove(&(slot.due, key));
-            channels_below(&slot.part).for_each(|channel| _ = self.below.remove(&channel));
+            channels_below(slot.part()).for_each(|channel| _ = self.below.remove(&channel));
         }
     }
 
@@ -204,8 +269,19 @@ impl Parts {
         }
     }
 
-    pub fn has_a_part_for(&self, note: &Note) -> bool {
-        self.find(note.channel, note.is_up()).is_some()
+    /// If its sender runs a plan that is not known here: its tree, and the latest that it could be.
+    pub fn unknown_plan_of(&self, message: &Message) -> Option<(TreeName, Revision)> {
+        let (key, latest) = match message {
+            Message::Note(note) => match self.find(note.channel, note.is_up()) {
+                Some((key, _)) => (key, note.frame.as_ref()?.frame.latest_known()),
+                None => return Some((note.channel.tree, Revision(u64::MAX))),
+            },
+            Message::Mirror(mirror) => {
+                (mirror.part, mirror.frames.iter().map(|it| it.frame.frame.latest_known()).max()?)
+            }
+            _ => return None,
+        };
+        (latest > self.slots.get(&key)?.part().revision).then_some((key.tree, latest))
     }
 
     pub fn hear_no_such_part(&mut self, from: NodeId, channel: Channel, was_up: bool, now: Instant) {
@@ -213,6 +289,17 @@ impl Parts {
             && let Some(Slot { running: Some(running), .. }) = self.slots.get_mut(&key)
         {
             running.hear_no_such_part(port, from, now);
+        }
+    }
+
+    /// The gateway's readings do not count, but it must not be taken for dead.
+    pub fn hear_of_a_dropped_note(&mut self, gateway: Sender, channel: Channel, now: Instant) {
+        if let Some((key, Port::Below(place))) = self.find(channel, true)
+            && let Some(Slot { running: Some(running), .. }) = self.slots.get_mut(&key)
+            && running.place_of(gateway.id) == Some(place)
+        {
+            running.hear_sign_of_life(place, gateway, now);
+            self.stirred.push(key);
         }
     }
 
@@ -224,11 +311,14 @@ impl Parts {
             return;
         }
         let found = self.find(note.channel, note.is_up());
+        if sender.is_gateway {
+            self.lend_to_newer_trees(sender, &note, out);
+        }
         if let Header::Up(up) = note.header
             && sender.is_gateway
             && note.frame.is_some()
         {
-            let others = self.slots.iter_mut().filter(|(key, _)| key.plan != note.channel.plan);
+            let others = self.slots.iter_mut().filter(|(key, _)| key.tree != note.channel.tree);
             for running in others.filter_map(|(_, slot)| slot.running.as_mut()) {
                 running.hear_under_another_plan(sender, up.kind == Kind::Urgent, out.now);
             }
@@ -236,10 +326,11 @@ impl Parts {
         let Some((key, port, slot)) = found.and_then(|(key, port)| Some((key, port, self.slots.get_mut(&key)?))) else {
             return self.hear_of_unknown_plan(sender, &note, out);
         };
-        if slot.running.is_none() && !port.hosts(&slot.part, &slot.slice).contains(&sender.id) {
+        if slot.running.is_none() && !port.hosts(slot.part(), &slot.slice).contains(&sender.id) {
             out.counters.forged += 1;
             return;
         }
+        out.behind |= note.frame.as_ref().is_some_and(|it| it.frame.latest_known() > slot.part().revision);
         let mut is_chosen = false;
         if let Header::Up(up) = &mut note.header {
             if slot.turns_away(port, out.now) {
@@ -253,6 +344,30 @@ impl Parts {
             _ => {}
         }
         self.stirred.push(key);
+    }
+
+    /// A gateway that sends its bare readings may lack the tree that has replaced its own. They count there, and it gets no answer.
+    fn lend_to_newer_trees(&mut self, sender: Sender, note: &Note, out: &mut Outside) {
+        let (Header::Up(up), Some(Dated { frame, .. })) = (note.header, &note.frame) else { return };
+        if frame.others.is_empty()
+            || self.find(note.channel, true).is_some_and(|(key, _)| self.slots[&key].is_current())
+        {
+            return;
+        }
+        for (&key, slot) in
+            self.slots.iter_mut().filter(|(_, it)| it.is_current() && it.part().revision > frame.latest())
+        {
+            let part = slot.part().clone();
+            let Some(place) = slot.running.as_ref().and_then(|it| it.place_of(sender.id)) else { continue };
+            let leaf = Port::Below(place).gateway_of(&part).map(|at| &part.gateways[at]);
+            if let Some(running) =
+                slot.running.as_mut().filter(|_| leaf.and_then(|it| readings_for(it, frame)).is_some())
+            {
+                let header = Header::Up(Up { kind: Kind::Plain, is_chosen: false, ..up });
+                _ = running.hear(Port::Below(place), sender, Note::new(note.channel, header, note.frame.clone()), out);
+                self.stirred.push(key);
+            }
+        }
     }
 
     /// The plan may not have come yet. The sender's scope must not take this site for dead.
@@ -275,6 +390,16 @@ impl Parts {
             out.counters.forged += 1;
         }
         self.stirred.push(key);
+    }
+
+    /// An operator wants an answer of this plan that can be followed back.
+    pub fn renew_early(&mut self, plan: PlanName, now: Instant) {
+        for (&key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.plans.iter().any(|it| it.part.plan == plan)) {
+            if let Some(running) = &mut slot.running {
+                running.renew_early(now);
+                self.stirred.push(key);
+            }
+        }
     }
 
     /// A session with this controller has just begun.

@@ -17,6 +17,7 @@ use poletop_protocol::edge::{Dated, Down, Header, Kind, Post, Up};
 use poletop_protocol::host::{Mirror, Mirrored};
 use poletop_protocol::link::{Event, Route, Unsecured};
 use poletop_protocol::message::{Channel, CheckIn, Message, Note, SliceTalk, encode};
+use poletop_protocol::plans::Edition;
 use poletop_protocol::report::{OutputReports, Query, Report};
 use poletop_protocol::timing::{PATIENCE, TICK};
 
@@ -178,13 +179,16 @@ impl Victim {
         let answers =
             self.last_choice.map(|number| Remote { controller: self.controller.out.me, boot: 7, number }.name());
         let empty = Frame::empty(self.peers[place].1.next_number(), self.now);
-        let frame = Arc::new(Frame { answers: answers.into_iter().collect(), ..empty });
+        let part = self.slice.parts.iter().find(|part| part.tree == channel.tree);
+        let edition = part.map(|part| Edition::of(part.plan, part.revision)).unwrap_or_default();
+        let wanted = [edition.revision].into_iter().collect();
+        let frame = Arc::new(Frame { answers: answers.into_iter().collect(), edition, wanted, ..empty });
         self.say(from, Message::Note(Note::new(channel, header, Some(Dated { age_ms: 0, frame }))))
     }
 
     /// Asks once a tick on the edge above this position, and says whether any reply had a frame.
     fn is_answered(&mut self, from: NodeId, child: u32, header: Header) -> bool {
-        let (place, channel) = (self.meet(from), Channel { plan: self.slice.parts[0].plan, child });
+        let (place, channel) = (self.meet(from), Channel { tree: self.slice.parts[0].tree, child });
         (0..TRIES).any(|_| {
             let mut told = self.note(from, channel, header);
             self.wait(TICK);
@@ -199,7 +203,7 @@ impl Victim {
         for parts_awake in [0, 1] {
             for &impostor in impostors {
                 let forged = self.controller.counters().forged;
-                self.note(impostor, Channel { plan: self.slice.parts[0].plan, child }, header);
+                self.note(impostor, Channel { tree: self.slice.parts[0].tree, child }, header);
                 assert_eq!(self.controller.counters().parts_awake, parts_awake);
                 assert!(!self.is_answered(impostor, child, header));
                 assert_eq!(self.controller.counters().forged, forged + 1 + TRIES);
@@ -269,7 +273,7 @@ fn only_a_twin_may_mirror_and_nothing_is_computed_from_mirrors_alone() {
             let frame = Dated { age_ms: 0, frame: Arc::new(Frame::empty(id, victim.now)) };
             let frames =
                 vec![Mirrored { due_in: TICK.into(), place: 0, host: None, boot: 1, frame, bands: Default::default() }];
-            let part = Channel { plan: part.plan, child: part.position };
+            let part = Channel { tree: part.tree, child: part.position };
             victim.say(from, Message::Mirror(Mirror { frames, ..Mirror::empty(part) }));
             victim.wait(TICK);
         }
@@ -282,17 +286,17 @@ fn only_a_twin_may_mirror_and_nothing_is_computed_from_mirrors_alone() {
 fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_in_use() {
     let mut victim = Victim::new(false, 0);
     let (gateway, child) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
-    let mut plans = vec![victim.slice.parts[0].plan];
+    let mut trees = vec![victim.slice.parts[0].tree];
     for second in 1..60 {
         if (2..12).contains(&second) {
-            let (mut slice, plan) = (victim.slice.clone(), poletop_plan::PlanName(second));
+            let (mut slice, tree) = (victim.slice.clone(), poletop_plan::TreeName(second));
             slice.label.revision = Revision(second);
-            Arc::make_mut(&mut slice.parts[0]).plan = plan;
+            Arc::make_mut(&mut slice.parts[0]).tree = tree;
             victim.controller.handle_bulk(victim.now, thief(), &packed([sealed(&slice)]));
-            plans.push(plan);
+            trees.push(tree);
         }
-        for &plan in &plans {
-            victim.note(gateway, Channel { plan, child }, UP());
+        for &tree in &trees {
+            victim.note(gateway, Channel { tree, child }, UP());
         }
         victim.wait(TICK * 5);
     }
@@ -308,11 +312,11 @@ fn a_gateway_that_is_heard_only_under_another_plan_is_not_taken_for_dead() {
         let mut told = Vec::new();
         for _ in 0..2 * TRIES {
             if is_heard {
-                let old = Channel { plan: poletop_plan::PlanName(1), child: part.gateways[0].position };
+                let old = Channel { tree: poletop_plan::TreeName(1), child: part.gateways[0].position };
                 victim.note(gateway, old, UP());
             }
             for child in &part.children {
-                let channel = Channel { plan: part.plan, child: child.position };
+                let channel = Channel { tree: part.tree, child: child.position };
                 told.extend(victim.note(victim.other_host_of(child.site), channel, UP()));
             }
             victim.wait(TICK);
@@ -735,7 +739,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
         assert!(victim.is_answered(victim.gateway(), part.gateways[0].position, UP()));
         let host = victim.other_host_of(site);
         assert!(victim.is_answered(host, child, direction));
-        victim.note(host, Channel { plan: part.plan, child }, direction);
+        victim.note(host, Channel { tree: part.tree, child }, direction);
         let is_silent = |it: &Victim| {
             let part = it.controller.parts.in_use(it.now).next().expect("the part is in use");
             part.silent_neighbours(it.now).any(|silent| silent == site)
@@ -901,4 +905,18 @@ fn a_gateway_that_was_hung_up_on_is_told_of_a_change_as_soon_as_it_is_back() {
     victim.peers[place].1.change_key(Box::new(Unsecured { me: gateway, is_gateway: true }));
     (0..4).for_each(|_| victim.exchange());
     assert!(victim.told(place).iter().any(|it| matches!(it, Message::Reminder(Revision(2)))));
+}
+
+/// It may have moved at revision 2, and then has all that there is for it. Word of revision 5 would keep its outputs out of service.
+#[test]
+fn a_gateway_that_has_left_is_reminded_only_of_the_first_revision_at_which_it_could_have() {
+    let mut victim = Victim::new(false, 0);
+    let (place, mut slice) = (victim.meet(victim.gateway()), victim.slice.clone());
+    (slice.label.revision, slice.parts) = (Revision(5), Vec::new());
+    victim.controller.handle_bulk(victim.now, thief(), &packed([sealed(&slice)]));
+    victim.exchange();
+    victim.wait(TICK * 2);
+    let told = victim.told(place);
+    let reminders = told.iter().filter_map(|it| if let Message::Reminder(of) = it { Some(of.0) } else { None });
+    assert_eq!(Vec::from_iter(reminders), [2]);
 }

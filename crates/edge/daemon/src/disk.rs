@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use poletop_controller::{Parcel, Stored, StoredDirectives};
 use poletop_plan::{SealedSlice, SiteId};
+use poletop_protocol::link::Doorbell;
 
 use crate::stored;
 
@@ -21,6 +22,7 @@ const SLICE_FORMAT: &[u8] = b"poletop slice 7\n";
 const SHELF: &str = "slices/shelf";
 const EVIDENCE: &str = "slices/evidence";
 const DIRECTIVES: &str = "slices/overrides";
+const DOORBELLS: &str = "slices/gateways";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -63,6 +65,7 @@ enum Change {
     StoreShelf(u64, Vec<Parcel>),
     StoreEvidence(Vec<SealedSlice>),
     StoreDirectives(StoredDirectives),
+    StoreDoorbells(Vec<Doorbell>),
 }
 
 /// The file that a change is to.
@@ -71,6 +74,7 @@ enum Target {
     Evidence,
     Shelf,
     Directives,
+    Doorbells,
     Site(SiteId),
 }
 
@@ -80,6 +84,7 @@ impl Change {
             Change::Store(slice) => Target::Site(slice.label.site),
             Change::Forget(site) => Target::Site(*site),
             Change::StoreDirectives(_) => Target::Directives,
+            Change::StoreDoorbells(_) => Target::Doorbells,
             Change::StoreShelf(..) => Target::Shelf,
             Change::StoreEvidence(_) => Target::Evidence,
         }
@@ -91,6 +96,7 @@ impl Change {
             Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
             Change::Forget(_) => Ok(()),
             Change::StoreDirectives(all) => stored::commit(&data.join(DIRECTIVES), SLICE_FORMAT, all),
+            Change::StoreDoorbells(all) => stored::replace(&data.join(DOORBELLS), SLICE_FORMAT, all),
             Change::StoreShelf(_, parcels) => stored::commit(&data.join(SHELF), SLICE_FORMAT, parcels),
             Change::StoreEvidence(slices) => stored::commit(&data.join(EVIDENCE), SLICE_FORMAT, slices),
         }
@@ -104,12 +110,16 @@ impl Disk {
         let (mut slices, shelf) = (load(data), stored::read(&data.join(SHELF), SLICE_FORMAT).unwrap_or_default());
         let evidence = data.join(EVIDENCE);
         let directives = stored::read(&data.join(DIRECTIVES), SLICE_FORMAT).unwrap_or_default();
+        let doorbells = stored::read(&data.join(DOORBELLS), SLICE_FORMAT).unwrap_or_default();
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data, wake))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
         slices.extend(stored::read::<Vec<_>>(&evidence, SLICE_FORMAT).unwrap_or_default());
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, shelf, directives }))
+        Ok((
+            Disk { own, filed, shared, writer: Some(writer), _lock: lock },
+            Stored { slices, shelf, directives, doorbells },
+        ))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
@@ -121,6 +131,10 @@ impl Disk {
 
     pub fn store_directives(&self, all: StoredDirectives) {
         self.queue(Change::StoreDirectives(all), Duration::ZERO);
+    }
+
+    pub fn store_doorbells(&self, all: Vec<Doorbell>) {
+        self.queue(Change::StoreDoorbells(all), Duration::ZERO);
     }
 
     pub fn store_shelf(&self, edition: u64, parcels: Vec<Parcel>) {

@@ -21,9 +21,19 @@ fn no_slice_is_opened_that_a_board_has_no_memory_for() {
     let label = Label { site, revision: Revision(9), hosts: vec![node_id()], depots: Vec::new() };
     let (parts, neighbours, keepers, revocations, drops, contacts) = Default::default();
     let keeps = vec![NodeId(0).home_site(); 8_100_000];
-    let sealed =
-        Slice { label, parts, dropped: <_>::default(), neighbours, keeps, keepers, revocations, drops, contacts }
-            .seal(|text| key.sign(Purpose::Seal, text));
+    let sealed = Slice {
+        label,
+        parts,
+        dropped: <_>::default(),
+        merges_claims: false,
+        neighbours,
+        keeps,
+        keepers,
+        revocations,
+        drops,
+        contacts,
+    }
+    .seal(|text| key.sign(Purpose::Seal, text));
 
     rig.config.memory_mb = Some(64);
     rig.start();

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::Allowed;
-use poletop_plan::write::Sending;
+use poletop_plan::write::{OwnTimer, Sending};
 use poletop_plan::{DeviceName, write};
 use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
@@ -39,6 +39,8 @@ pub enum Event {
     WriteOnly(BTreeMap<DeviceName, Vec<Arc<str>>>),
     /// With that, the outputs whose register maps bring each value within bounds of their own.
     Clamps(BTreeMap<(DeviceName, Arc<str>), Allowed>),
+    /// Sent when it changes which outputs of a device go to their fail-safes by themselves.
+    OwnTimer(DeviceName, Option<OwnTimer>),
     /// Sent when what is known of an output changes, after [`Drivers::watch`](crate::Drivers::watch).
     Evidence { device: DeviceName, output: Arc<str>, evidence: Evidence },
     /// A renewal of this version came after its lease had ended, and was ignored.

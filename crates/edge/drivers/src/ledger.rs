@@ -10,7 +10,7 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::overrides::Allowed;
-use poletop_plan::write::{Delivery, Sending};
+use poletop_plan::write::{Delivery, OwnTimer, Sending};
 use telling::Findings;
 use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
 
@@ -33,6 +33,8 @@ pub struct Ledger {
     bounds: RefCell<BTreeMap<OutputName, Allowed>>,
     /// What is known of those that have yet to be written.
     unwritten: RefCell<BTreeMap<OutputName, Findings>>,
+    /// As the gateway was last told.
+    own_timers: RefCell<BTreeMap<DeviceName, OwnTimer>>,
     samples: Sender<Vec<Sample>>,
     statuses: UnboundedSender<Event>,
     wake: Box<dyn Fn()>,
@@ -93,8 +95,8 @@ impl Entry {
 
 impl Ledger {
     pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
-        let (roster, outputs, bounds, unwritten) = Default::default();
-        Ledger { roster, outputs, bounds, unwritten, samples, statuses, wake }
+        let (roster, outputs, bounds, unwritten, own_timers) = Default::default();
+        Ledger { roster, outputs, bounds, unwritten, own_timers, samples, statuses, wake }
     }
 
     /// One whose samples and statuses go nowhere.

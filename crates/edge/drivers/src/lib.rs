@@ -21,6 +21,7 @@
 //!         Event::LateRenewal { device, output, .. } => println!("{device} {output} has lapsed"),
 //!         Event::Moved { device, output, value, .. } => println!("{device} {output} is now at {value}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
+//!         Event::OwnTimer(device, timer) => println!("{device} fails safe by itself: {timer:?}"),
 //!     }
 //! }
 //! # anyhow::Ok(())

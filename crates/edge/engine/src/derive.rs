@@ -153,8 +153,7 @@ impl<Emit: FnMut(&[Word]) -> usize> Firing<'_, Emit> {
         head.extend(self.template.head.iter().map(|formula| compute(formula, registers)));
         faulted |= head.contains(&FAULT);
         match &self.template.mode {
-            Mode::Plain if faulted && *skips_faults => return Ok(()),
-            Mode::Plain if faulted => return Err(Marked),
+            mode if faulted && mode.is_plain() => return if *skips_faults { Ok(()) } else { Err(Marked) },
             Mode::Collect { .. } if faulted => {
                 // A key that cannot be computed stays a fault, which the cell puts first, so that every threshold finds it.
                 head[1..].fill(0);
@@ -164,7 +163,7 @@ impl<Emit: FnMut(&[Word]) -> usize> Firing<'_, Emit> {
                 let threshold = compute(threshold, registers);
                 return self.look_up(*test, threshold, sources, faulted);
             }
-            Mode::Plain | Mode::Collect { .. } => {}
+            Mode::Plain | Mode::Latch(_) | Mode::Collect { .. } => {}
         }
         fuel.burn_for_words((self.emit)(head))
     }

@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, OutputKind, Rows};
+use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, Mode, OutputKind, Rows};
 
 use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
-use crate::derive::{Scratch, further_rows};
+use crate::derive::{Cells, Scratch, derive, further_rows};
 use crate::fuel::Fuel;
 use crate::limits::are_within_limits;
 use crate::pass::Pass;
@@ -146,7 +146,31 @@ impl Evaluator {
     /// What the rules make of one of a gateway's outputs, which is of this kind.
     pub fn command(&mut self, output: usize, kind: &OutputKind) -> Command {
         self.run_steps(self.is_stale.len());
-        command(kind, &self.cells[self.circuit.setpoints[output] as usize])
+        let cell = self.circuit.setpoints[output];
+        let latched =
+            kind.failsafe().filter(|_| self.cells[cell as usize].marked).and_then(|it| self.latched(cell, it));
+        latched.map_or_else(|| command(kind, &self.cells[cell as usize]), Command::Set)
+    }
+
+    /// The tightest value that an output's [latches](Mode::Latch) give, if it is tighter than the fail-safe.
+    fn latched(&mut self, cell: CellId, failsafe: Number) -> Option<Number> {
+        let Evaluator { circuit, cells, scratch, up_cells, .. } = self;
+        let is_up = (cell as usize) < *up_cells;
+        let (steps, end) = if is_up { (&circuit.up, *up_cells) } else { (&circuit.down, cells.len()) };
+        let step = &steps[(cell as usize).checked_sub(end - steps.len())?];
+        let (mut tightest, skipped_faults) = (failsafe, std::mem::replace(&mut scratch.skips_faults, true));
+        scratch.fuel.begin_step();
+        for derivation in &step.derivations {
+            let template = &circuit.templates[derivation.template as usize];
+            let Mode::Latch(take) = template.mode else { continue };
+            // One that reads a mark gives nothing.
+            _ = derive(template, derivation, Cells { earlier: cells, own: &[] }, scratch, |row| {
+                tightest = Number::try_from(row[0]).ok().filter(|&it| take.prefers(it, tightest)).unwrap_or(tightest);
+                0
+            });
+        }
+        scratch.skips_faults = skipped_faults;
+        Some(tightest).filter(|&it| it != failsafe)
     }
 
     /// Every cell, as the circuit numbers them. Those of declared views are listed in [`Circuit::views`].

@@ -104,6 +104,7 @@ fn is_sound_pass(circuit: &Circuit, steps: &[Step], widths: &[Option<usize>]) ->
 fn suits_mode(template: &Template, derivation: &Derivation, folds: &[Fold], widths: &[Option<usize>]) -> bool {
     match &template.mode {
         Mode::Plain => true,
+        Mode::Latch(_) => folds.len() == 1,
         Mode::Collect { .. } => folds.len() >= 2,
         Mode::LookUp { sources, .. } => {
             let taken_and_given = sources.iter().map(|source| match source {

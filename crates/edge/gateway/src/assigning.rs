@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{
-    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, TimedAtom,
+    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, SiteId, TimedAtom,
 };
 use poletop_protocol::message::{Age, Narrowing};
+use poletop_protocol::timing::{HANDOVER, RETRY};
 
 use crate::authority::Right;
 use crate::leaf::Leaf;
-use crate::{Gateway, rollout};
+use crate::{Gateway, Instant, rollout};
 
 fn outputs_of(assignment: &Assignment) -> impl Iterator<Item = &Output> {
     assignment.duties.iter().flat_map(|duty| duty.outputs.iter())
@@ -125,17 +126,33 @@ impl Gateway {
         }
     }
 
+    /// Whether a newer assignment has had time to come, and has not.
+    pub(crate) fn has_long_been_behind(&mut self) -> bool {
+        let is_behind = self.hosts.is_behind(self.assignment.as_ref());
+        self.behind_since = if is_behind { self.behind_since.min(self.out.now) } else { Instant::NEVER };
+        self.out.has_come(self.behind_since + RETRY)
+    }
+
     /// Until the soonest deadline of those changes that are new here.
-    fn time_left(&self, ages: &[(Revision, Age)]) -> Duration {
+    fn time_left(&self, site: SiteId, ages: &[(Revision, Age)]) -> Duration {
         let own = self.assignment.as_ref().map(|own| own.revision);
         let round_trip = self.served_by().map(|host| self.out.links.round_trip(host));
-        let missed = ages.iter().filter(|&&(revision, _)| Some(revision) > own);
+        // Its new hosts list their site's changes. Its old ones have served it, and would have spoken of any so old that concerned it.
+        let has_moved = self.assignment.as_ref().is_some_and(|own| own.site != site);
+        let current_since = self.permits.doubt.unserved;
+        let is_anothers = |age: Duration| {
+            let saved = self.out.now - age;
+            has_moved && current_since < saved && saved + HANDOVER < self.behind_since.min(self.out.now)
+        };
+        let (earlier, last) = ages.split_at(ages.len().saturating_sub(1));
+        let earlier = earlier.iter().filter(|(_, age)| !age.known().is_some_and(is_anothers));
+        let missed = earlier.chain(last).filter(|&&(revision, _)| Some(revision) > own);
         missed.map(|&(_, age)| rollout::time_left(age, round_trip)).fold(rollout::ROLLOUT, Duration::min)
     }
 
     fn take_up(&mut self, assignment: Assignment, ages: &[(Revision, Age)]) {
         self.note_if_unserved();
-        let deadline = self.out.now + self.time_left(ages);
+        let deadline = self.out.now + self.time_left(assignment.site, ages);
         let served_by = self.served_by();
         let (now, out) = (self.out.now, &mut self.out);
         out.notice(format!("has its assignment of revision {}", assignment.revision));
@@ -150,17 +167,16 @@ impl Gateway {
         {
             self.hosts.outputs_since = assignment.revision;
         }
-        self.devices.follow(&assignment, out);
+        self.devices.follow(&assignment, deadline, out);
         let before =
             self.assignment.as_ref().map_or(Revision(assignment.revision.0.saturating_sub(1)), |it| it.revision);
         let was_serving = |device: &_| self.permits.rights.to(device, before, out) == Right::Write;
         self.devices.states.blind_new_timers(assignment.revision, was_serving, out.disk.saved());
-        for leaf in &mut self.leaves {
-            let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));
-            leaf.follow(now, is_current, &assignment);
-        }
+        self.leaves.iter_mut().for_each(|leaf| leaf.follow(&assignment, now));
         for duty in &assignment.duties {
-            if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
+            if let Some(leaf) = self.leaves.iter_mut().find(|leaf| leaf.is_for(duty)) {
+                leaf.add(duty, assignment.revision, deadline, &mut self.devices, out);
+            } else {
                 let mut leaf = Leaf::new(duty.clone(), &assignment, deadline, &mut self.devices, out);
                 if let Some(host) = served_by {
                     leaf.begin_quietly(host);

@@ -10,7 +10,7 @@ use poletop_plan::permit::Permit;
 use poletop_plan::schedule::{Booklet, Edition, Mark, ScheduleTalk, SealedBooklet};
 use poletop_plan::{KeyId, NodeId};
 use poletop_protocol::Message;
-use poletop_protocol::timing::{LONGEST_LEASE, PATIENCE};
+use poletop_protocol::timing::PATIENCE;
 
 use crate::outside::Outside;
 use crate::provenance::Rows;
@@ -88,9 +88,9 @@ impl Fetching {
             || self.early.iter().any(is_early)
     }
 
-    /// The least that an answer lasts if it rests on the present rows.
+    /// An answer rests on the present rows if its readings are from then on.
     pub fn fresh_from(&self) -> Instant {
-        if self.is_needed { self.since + LONGEST_LEASE } else { Instant::LONG_AGO }
+        if self.is_needed { self.since } else { Instant::LONG_AGO }
     }
 
     /// No booklet is cut for a gateway that has no work.
@@ -275,8 +275,8 @@ impl Gateway {
         // The newest plan's fail-safes can bound the others'.
         leaves.iter_mut().rev().for_each(|leaf| leaf.follow_schedules(devices, out));
         let must_wait = lacks_rows || booklet.named.is_none();
-        devices.outputs.saves.earliest_first_lease =
-            booklet.is_needed.then(|| if must_wait { Instant::NEVER } else { booklet.since + LONGEST_LEASE });
+        devices.outputs.saves.earliest_first_reading =
+            booklet.is_needed.then_some(if must_wait { Instant::NEVER } else { booklet.since });
         out.awaits_the_leader |= booklet.is_needed
             && booklet.named.is_none_or(|(_, at)| booklet.lacks_what_is_named() && out.has_come(at + LONGEST_DELIVERY));
     }

@@ -10,7 +10,6 @@ use std::time::Duration;
 use poletop_plan::manifest::{Summary, Version};
 use poletop_plan::{Assignment, Contact, NodeId, SiteId};
 use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions, Rows};
-use poletop_protocol::timing::LONGEST_LEASE;
 
 use crate::Instant;
 use crate::grant::Grant;
@@ -46,6 +45,8 @@ pub struct Clearance {
     unmet: Option<(u64, SiteId, Summary)>,
     /// The latest question whose reply said when other gateways' rows had settled, with that time.
     rows_settled: Option<(u64, Instant)>,
+    /// The latest of those times that anything has waited for an answer from.
+    pub awaited: Option<Instant>,
     /// When it last heard [`CatchingUp::Wait`], and any word at all.
     put_off: Option<Instant>,
     heard: Option<Instant>,
@@ -110,11 +111,11 @@ impl Clearance {
         self.met >= question
     }
 
-    /// The same for the other gateways' rows in an answer that `expires` then, which is a lease after they were read.
+    /// The same for the other gateways' rows in an answer whose oldest reading is `dated` then.
     pub fn has_their_rows(
         &mut self,
         (question, wait): (u64, &mut OthersRows),
-        expires: Instant,
+        dated: Instant,
         (host, until): (NodeId, Instant),
         now: Instant,
     ) -> bool {
@@ -124,8 +125,9 @@ impl Clearance {
         if wait.settled.is_none() {
             self.go_on_asking(host, until);
         }
+        self.awaited = self.awaited.max(wait.settled);
         // Else a stream of saves could keep it waiting for ever.
-        wait.settled.is_some_and(|at| at + LONGEST_LEASE <= expires) || since + ISLAND <= now
+        wait.settled.is_some_and(|at| at <= dated) || since + ISLAND <= now
     }
 
     fn go_on_asking(&mut self, host: NodeId, until: Instant) {
@@ -158,7 +160,7 @@ impl Clearance {
             && (is_an_island
                 || self.has_met(wait.question, host, until)
                     && (!needs_their_rows
-                        || self.has_their_rows((wait.question, &mut wait.others), grant.expires, (host, until), now)));
+                        || self.has_their_rows((wait.question, &mut wait.others), grant.dated(), (host, until), now)));
         wait.is_cleared |= has_ended;
         has_ended
     }

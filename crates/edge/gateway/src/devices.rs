@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use poletop_plan::{Assignment, Input, Revision};
+use poletop_plan::{Assignment, Input, Revision, Timing};
+use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
-use poletop_protocol::{LogicalClock, Reading};
+use poletop_protocol::order::LogicalClock;
 
 use crate::Instant;
 use crate::kept_rows::Rows;
@@ -46,13 +47,13 @@ impl Devices {
     }
 
     /// Takes up the outputs and states of a new assignment.
-    pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
-        let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
-        self.outputs.follow(outputs(), (assignment.revision, &assignment.dropped), out.now);
-        self.states.follow(assignment.revision, outputs().map(|(_, output)| output), &assignment.drops, out);
+    pub fn follow(&mut self, assignment: &Assignment, deadline: Instant, out: &mut Outside) {
+        let outputs = assignment.duties.iter().flat_map(|duty| duty.outputs.iter());
+        self.outputs.follow_assignment(assignment, deadline, out.now);
+        self.states.follow(assignment.revision, outputs, &assignment.drops, out);
         self.wiring.follow(&assignment.duties, out.now);
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
-        self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()), out.now);
+        self.sensors.follow(&assignment.duties, out.now);
     }
 
     /// From when a plan that was `taken_up` then may make frames of these inputs. None is to be reported as missing while it is on its way.
@@ -79,23 +80,31 @@ impl Devices {
     /// does a clock that the equipment does not offer. `sensor` remembers where the equipment has the input.
     pub fn read(
         &self,
-        input: &Input,
+        (input, timing): (&Input, Timing),
         sensor: &mut Option<SensorId>,
         as_of: Revision,
         now: Instant,
     ) -> Option<(Reading, Values)> {
         *sensor = sensor.or_else(|| self.sensors.find(input));
         match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
-            Some(sensor) => self.sensors.read(sensor, input, now).map(|(taken, it)| (Reading { taken, own: None }, it)),
+            Some(sensor) => {
+                self.sensors.read(sensor, (input, timing), now).map(|(taken, it)| (Reading { taken, own: None }, it))
+            }
             None if self.states.is_untended(input, as_of) => None,
             None => self.read_own(input, as_of, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
         }
     }
 
     /// The same over the last few seconds, newest first. It is missing from before the gateway was watching.
-    pub fn read_recent(&self, input: &Input, sensor: Option<SensorId>, as_of: Revision, now: Instant) -> Vec<Stay> {
+    pub fn read_recent(
+        &self,
+        (input, timing): (&Input, Timing),
+        sensor: Option<SensorId>,
+        as_of: Revision,
+        now: Instant,
+    ) -> Vec<Stay> {
         let mut stays = match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
-            Some(sensor) => self.sensors.read_recent(sensor, input, now),
+            Some(sensor) => self.sensors.read_recent(sensor, (input, timing), now),
             None if input.is_scheduled => self.timetables.read_recent(input, now),
             None if self.states.has(input, as_of) => self.states.read_recent(input, as_of, now),
             None => self.sensors.read_recent_clock(input, now),
@@ -108,10 +117,10 @@ impl Devices {
     }
 
     /// The row of a schedule or a state that bounds fail-safes. A simulation may play a state back, as it does a reading.
-    pub fn read_bound(&self, input: &Input, as_of: Revision, now: Instant) -> Option<Values> {
+    pub fn read_bound(&self, (input, timing): (&Input, Timing), as_of: Revision, now: Instant) -> Option<Values> {
         match self.sensors.find(input).filter(|&sensor| self.counts(sensor, input, as_of)) {
             _ if input.is_scheduled => self.timetables.read(input),
-            Some(sensor) => self.sensors.read(sensor, input, now).map(|(_, values)| values),
+            Some(sensor) => self.sensors.read(sensor, (input, timing), now).map(|(_, values)| values),
             None => self.states.standing(input, as_of),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::Revision;
+use poletop_plan::{Revision, Timing};
 
 use crate::Instant;
 
@@ -16,7 +16,17 @@ pub struct Grant<'a> {
     pub is_marked: bool,
     /// Whether it could depend on another gateway's schedule.
     pub shares_rows: bool,
-    /// No reading behind it was taken before this. A local output's lease also rests on a host's answer, which may be older.
+    /// No reading behind it is dated before this. A local output's lease also rests on a host's answer, which may be older.
     pub oldest: Instant,
+    /// The same, of the time at which they were really measured, if the output could depend on one that is held.
+    pub measured: Instant,
     pub expires: Instant,
+    pub timing: Timing,
+}
+
+impl Grant<'_> {
+    /// When the oldest reading of that host's answer, or behind the command, was taken.
+    pub fn dated(&self) -> Instant {
+        self.expires - self.timing.lease()
+    }
 }

@@ -10,10 +10,11 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::Revision;
 use poletop_plan::overrides::Override;
+use poletop_plan::vocabulary::LIMIT;
 use poletop_protocol::Reason;
 use poletop_protocol::history::{
-    Control, Cursor, HeldBackSummary, InputName, InputSummary, OutputSummary, OverrideSummary, PERIODS_KEPT, Pace,
-    Page, Period, Spread, USUAL_PERIOD,
+    Cause, CauseSummary, Control, Cursor, HeldBackSummary, InputName, InputSummary, OutputSummary, OverrideSummary,
+    PERIODS_KEPT, Pace, Page, Period, Spell, Spread, USUAL_PERIOD,
 };
 use poletop_protocol::message::encode;
 use poletop_protocol::timing::PATIENCE;
@@ -69,6 +70,8 @@ struct OutputTally {
     /// Its time in fail-safe while a command was held back.
     held_back: BTreeMap<Reason, Duration>,
     last: Option<(Number, Control)>,
+    /// Each that has decided it. The present one is last.
+    causes: Vec<Cause>,
 }
 
 impl OutputTally {
@@ -106,6 +109,7 @@ impl History {
         // A gateway that was paused for longer cannot say what its equipment did.
         let watched = (now - self.tallied).min(PATIENCE);
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
+        let mut new_causes = BTreeMap::new();
         for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
             let Some((written, control)) = port.control(self.tallied) else { continue };
             let value = inspection.in_force(port, written);
@@ -124,6 +128,16 @@ impl History {
             if holding().next().is_some() {
                 tally.overridden += watched;
             }
+            let cause = match (holding().next(), control) {
+                (Some(held), _) => Cause::Override(held.name.as_str().into()),
+                (None, Control::Failsafe | Control::Lapsed) => Cause::Failsafe(port.winning_program()),
+                (None, _) => Cause::Rules(port.winning_program()),
+            };
+            if !port.is_hold() && tally.causes.last() != Some(&cause) {
+                new_causes.extend((*port.name == *LIMIT).then(|| (&port.device, cause.clone())));
+                tally.causes.retain(|earlier| *earlier != cause);
+                tally.causes.push(cause);
+            }
             for held in holding() {
                 if let Some((_, places)) = self.overrides.iter_mut().find(|(known, _)| known == held) {
                     places.insert(place);
@@ -133,6 +147,7 @@ impl History {
             }
             tally.last = Some((value, control));
         }
+        devices.sensors.note_causes(&new_causes);
         self.tallied = now;
         if self.is_over(now) {
             self.close(now, assigned, devices);
@@ -181,6 +196,7 @@ impl History {
             held_back.entry(reason).or_default().insert(output);
         }
         let held_back = held_back.into_iter().map(|(it, outputs)| HeldBackSummary { because: it.to_string(), outputs });
+        let causes = self.causes(devices);
         let outputs = std::mem::take(&mut self.outputs).into_iter().zip(0..).filter_map(|(tally, output)| {
             let last @ (value, _) = tally.last?;
             let values = tally.values.spread().unwrap_or(Spread { least: value, mean: value, most: value });
@@ -204,6 +220,7 @@ impl History {
             overridden_ms,
             overrides: overrides.collect(),
             held_back: held_back.collect(),
+            causes,
         };
         if self.closed.len() == PERIODS_KEPT {
             self.closed.pop_front();
@@ -211,6 +228,19 @@ impl History {
         self.closed.push_back(encode(&period).as_slice().into());
         self.began = now;
         self.must_be_saved |= self.after(self.asked_after).len() > USUALLY_UNCOLLECTED;
+    }
+
+    fn causes(&mut self, devices: &mut Devices) -> Vec<CauseSummary> {
+        let mut all = BTreeMap::<Cause, (Vec<_>, Vec<_>)>::new();
+        for (OutputTally { causes, .. }, output) in self.outputs.iter().zip(0..) {
+            for cause in causes {
+                all.entry(cause.clone()).or_default().0.push((output, causes.last() == Some(cause)));
+            }
+        }
+        for (cause, name, spell) in devices.sensors.take_spells() {
+            all.entry(cause).or_default().1.push(Spell { input: self.place_of(name), ..spell });
+        }
+        all.into_iter().map(|(cause, (outputs, readings))| CauseSummary { cause, outputs, readings }).collect()
     }
 
     fn place_of(&mut self, name: InputName) -> u32 {
@@ -348,7 +378,7 @@ mod tests {
             (InputTally::default(), [["kw".into()].into(), ["kw".into(), "more".into()].into()]);
         for second in 0..=60 {
             let columns = &columns[usize::from(second % 4 > 0)];
-            tally.add(Instant(second * 1_000_000), false, columns, &vec![Number::default(); columns.len()]);
+            tally.add(Instant(second * 1_000_000), Instant::NEVER, columns, &vec![Number::default(); columns.len()]);
         }
         let covered: Vec<_> =
             tally.close(&columns[0], None).iter().map(|(it, sum)| (it.len(), sum.covered_ms)).collect();
@@ -361,7 +391,12 @@ mod tests {
         let range = poletop_number::Bounds { low: number(0.0), high: number(10.0) };
         let mut tally = InputTally::of(Some((columns.clone(), [Some(range)].into())));
         for second in 0..=60 {
-            tally.add(Instant(second * 1_000_000), false, &columns, &[number(if second == 9 { 6553.5 } else { 3.0 })]);
+            tally.add(
+                Instant(second * 1_000_000),
+                Instant::NEVER,
+                &columns,
+                &[number(if second == 9 { 6553.5 } else { 3.0 })],
+            );
         }
         let parts = Vec::from_iter(
             tally.close(&columns, None).iter().map(|(_, it)| (it.covered_ms, it.spreads[0].mean.to_f64())),

@@ -14,7 +14,6 @@ use poletop_protocol::report::{
     DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LACKS_A_PART, LONGEST_REST, LOST_SAVE, Obeyed, OutputReport, Query,
     REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind, Written,
 };
-use poletop_protocol::timing::SLOW_READING_LIFE;
 
 use crate::outputs::Port;
 use crate::{Gateway, Instant, Source, Write};
@@ -110,10 +109,10 @@ impl Gateway {
     /// A device that is too slow seems frozen to its driver between its measurements, so that is the better reason.
     fn troubles(&self) -> Vec<(DeviceName, Trouble)> {
         let mut troubles = self.inspection.troubles.clone();
-        for (device, age) in self.devices.sensors.too_slow(self.out.now) {
-            let (age, life) = (age.as_secs_f64(), SLOW_READING_LIFE.as_secs_f64());
+        for (device, age, life) in self.devices.sensors.too_slow(self.out.now) {
+            let (age, life) = (age.as_secs_f64(), life.as_secs_f64());
             let why = format!(
-                "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life} s at most"
+                "it is too slow: a reading is {age:.1} s old before the next comes, and counts for {life:.1} s at most"
             );
             troubles.insert(device.clone(), Trouble { why: why.into(), kind: TroubleKind::TooSlow });
         }
@@ -144,7 +143,7 @@ impl Gateway {
     /// How many outputs of the assignment have their fail-safe.
     pub fn outputs_in_failsafe(&self) -> usize {
         let assigned = self.devices.outputs.ports().iter().filter(|port| port.control(self.out.now).is_some());
-        assigned.filter(|port| port.last().is_some_and(|last| last.source != Source::Rule)).count()
+        assigned.filter(|port| port.last().is_some_and(|last| port.origin_of(last).0 != Source::Rule)).count()
     }
 
     pub(crate) fn hear_question(&mut self, from: NodeId, bytes: &[u8]) {
@@ -208,11 +207,9 @@ impl Gateway {
             report.add_reading(&device.table, name, &row.columns, reading);
         }
         for port in devices.outputs.ports() {
-            let written = |&Write { value, source, revision, version, .. }: &Write| Written {
-                value: self.inspection.in_force(port, value),
-                source,
-                revision,
-                version,
+            let written = |last: &Write| {
+                let (value, (source, revision)) = (self.inspection.in_force(port, last.value), port.origin_of(last));
+                Written { value, source, revision, version: last.version }
             };
             let obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
             let output = OutputReport {
@@ -221,7 +218,7 @@ impl Gateway {
                 written: port.last().filter(|last| !(port.is_hold() && last.is_unnumbered())).map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
                 held_back: port.held_back(now).filter(|_| wants_answers).cloned().map(Box::new),
-                claim: port.winner(now).filter(|_| wants_answers).map(|claim| Box::new(claim.reported(now))),
+                claims: if wants_answers { port.claims(now) } else { Vec::new() },
                 failure: self.inspection.failure(port).cloned(),
                 overrides: self.overrides.reported_for(port, wants_answers),
             };

@@ -17,7 +17,7 @@ pub struct Lifted {
     pub piece: Arc<Piece>,
     /// That of the manifest which ended it.
     revision: Revision,
-    /// The least that an answer lasts if it rests on that manifest's rows.
+    /// An answer rests on that manifest's rows if its readings are from then on.
     fresh_from: Instant,
     /// The gateway's first question since, if any value may rest on other gateways' rows.
     others: Option<(u64, OthersRows)>,
@@ -31,9 +31,9 @@ impl Lifted {
     /// Notes what is known of other gateways' rows, and has `host` asked if that is not enough.
     pub fn follow_others(&mut self, outputs: &mut Outputs, host: NodeId, now: Instant) -> bool {
         let sharing = self.bounded(outputs).filter(|port| port.shares_rows && now < port.basis.expires);
-        let Some(expires) = sharing.map(|port| port.basis.expires).min() else { return true };
+        let Some(dated) = sharing.map(|port| port.basis.dated()).min() else { return true };
         let (question, wait) = self.others.get_or_insert_with(|| (outputs.clearance.question(), OthersRows::default()));
-        outputs.clearance.has_their_rows((*question, wait), expires, (host, now + PATIENCE), now)
+        outputs.clearance.has_their_rows((*question, wait), dated, (host, now + PATIENCE), now)
     }
 
     /// Whether it holds down any value that is not of the manifest in force, as far as this gateway's own parts go.
@@ -42,7 +42,7 @@ impl Lifted {
         let fresh_from = if saves.doubts_its_permit { Instant::NEVER } else { self.fresh_from };
         self.bounded(outputs).any(|port| {
             let may_rest_on_old_rows =
-                port.obeyed.is_some() && now < port.basis.expires && port.basis.expires < fresh_from;
+                port.obeyed.is_some() && now < port.basis.expires && port.basis.dated() < fresh_from;
             may_rest_on_old_rows
                 || port.may_obey_a_plan_before(self.revision.max(saves.rows_follow))
                 || port.may_obey_a_plan_after(saves.whole_up_to)
@@ -50,6 +50,6 @@ impl Lifted {
     }
 
     fn bounded<'a>(&self, outputs: &'a Outputs) -> impl Iterator<Item = &'a Port> {
-        outputs.ports().iter().filter(|port| self.piece.bounds(&port.device, &port.name))
+        outputs.ports().iter().filter(|port| self.piece.bounds(&port.device, &port.name)).flat_map(Port::with_claimants)
     }
 }

@@ -1,12 +1,13 @@
 //! All that the pieces of a gateway share: the time, the links to controllers, the disk, and what is to be done.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_part::Node;
 use poletop_plan::Memory;
-use poletop_plan::{Band, Word};
+use poletop_plan::write::OwnTimer;
+use poletop_plan::{Band, DeviceName, Word};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::Links;
 
@@ -26,6 +27,9 @@ pub struct Outside {
     pub awaits_the_leader: bool,
     /// That of the latest permit of this start.
     pub permit_number: Option<u64>,
+    /// As the drivers have said. In a simulation every device has one.
+    pub own_timers: BTreeMap<DeviceName, OwnTimer>,
+    pub presumes_own_timers: bool,
     pub links: Links,
     pub memory: Memory,
     pub disk: Disk,
@@ -94,6 +98,8 @@ impl Outside {
             time: Timekeeping::NEW,
             awaits_the_leader: false,
             permit_number: None,
+            own_timers: BTreeMap::new(),
+            presumes_own_timers: false,
             links,
             memory,
             disk,

@@ -22,8 +22,8 @@ pub struct Saves {
     outdated: Option<(Instant, bool)>,
     /// The revision that it spoke of.
     awaited: Revision,
-    /// The first answer of an output that is not in service must last until then at least, or it may rest on a schedule that has been replaced.
-    pub earliest_first_lease: Option<Instant>,
+    /// The first answer of an output that is not in service must have no reading from before then, or it may rest on a schedule that has been replaced.
+    pub earliest_first_reading: Option<Instant>,
     /// Whether nothing is to return to service yet, for fear that the permit is out of date.
     pub doubts_its_permit: bool,
     /// The schedules' rows were saved after this revision, so a plan that it has replaced raises nothing.

@@ -2,14 +2,16 @@
 //!
 //! A reading is missing only once the gateway has *listened* for it in vain, for as long as a reading lives. It was not listening before
 //! its start, while it was paused, or while it had no room for the sensor. Until then the reading is *awaited*, and no frame is made.
+//! That wait is the same under any program. How long a sample then counts is each duty's own [`ShelfLife`].
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Input, Ranges};
-use poletop_protocol::history::{InputName, InputSummary};
+use poletop_plan::{DeviceName, Duty, Input, Ranges, Timing};
+use poletop_protocol::history::{Cause, InputName, InputSummary, Spell};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
 use poletop_protocol::timing::{PATIENCE, READING_LIFE, SLOW_READING_LIFE, reading_life};
@@ -17,6 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
 use crate::recent::{Columns, Recent, Stay};
+use crate::shelf_life::ShelfLife;
 use crate::tally::{Declared, InputTally};
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
@@ -53,6 +56,8 @@ pub struct Sensors {
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
     /// The inputs of the newest assignment. One that has a range comes with its columns and their ranges.
     assigned: FxHashMap<(DeviceName, Arc<str>), Declared>,
+    /// For each that any duty gives an unusual one.
+    shelf_lives: FxHashMap<(DeviceName, Arc<str>), ShelfLives>,
     /// Until when the first sample of each of those is awaited.
     first_due: FxHashMap<(DeviceName, Arc<str>), Instant>,
     started: Instant,
@@ -66,6 +71,13 @@ pub struct Sensors {
     pub edition: u64,
 }
 
+/// Of the duties that read one sensor. Operators and the history are shown a sample for as long as any counts it.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct ShelfLives {
+    shortest: ShelfLife,
+    longest: ShelfLife,
+}
+
 struct Sensor {
     columns: Columns,
     sample: Option<(Instant, Values)>,
@@ -75,8 +87,11 @@ struct Sensor {
     arrived: Instant,
     /// How long that was after the one before.
     period: Duration,
-    /// For how long that counts as a reading.
+    /// For how long that would count under the usual lease.
     life: Duration,
+    /// When its first sample came, or the last that was slow to.
+    last_slow: Instant,
+    shelf_lives: ShelfLives,
     /// If that has run out, the next is awaited until then.
     awaited_until: Instant,
     /// The last two times that a sample came after the one before had run out, with that one's age. A quick sample clears them.
@@ -92,6 +107,7 @@ impl Sensors {
             sensors: Vec::new(),
             ids: FxHashMap::default(),
             assigned: FxHashMap::default(),
+            shelf_lives: FxHashMap::default(),
             first_due: FxHashMap::default(),
             started: now,
             settled: now,
@@ -102,7 +118,9 @@ impl Sensors {
         }
     }
 
-    pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>, now: Instant) {
+    pub fn follow(&mut self, duties: &[Duty], now: Instant) {
+        self.follow_shelf_lives(duties);
+        let inputs = duties.iter().flat_map(|duty| duty.inputs.iter());
         let listening_since = if self.sensors.len() < MOST_SENSORS { self.started } else { now };
         let until = listening_since + SLOW_READING_LIFE;
         let keys = inputs.map(|input| (input.device.clone(), input.known_name().clone()));
@@ -112,14 +130,28 @@ impl Sensors {
         self.sensors.iter_mut().for_each(|sensor| sensor.tally.declared = None);
     }
 
+    fn follow_shelf_lives(&mut self, duties: &[Duty]) {
+        let mut all = FxHashMap::<_, ShelfLives>::default();
+        for (input, timing) in duties.iter().flat_map(|duty| duty.inputs.iter().map(|input| (input, duty.timing))) {
+            let (key, its) = ((input.device.clone(), input.known_name().clone()), ShelfLife::of(input, timing));
+            let lives = all.entry(key).or_insert(ShelfLives { shortest: its, longest: its });
+            lives.shortest = std::cmp::min_by_key(lives.shortest, its, ShelfLife::longest);
+            lives.longest = std::cmp::max_by_key(lives.longest, its, ShelfLife::longest);
+        }
+        for (key, id) in &self.ids {
+            self.sensors[id.0].shelf_lives = all.get(key).copied().unwrap_or_default();
+        }
+        self.shelf_lives = all.into_iter().filter(|(_, lives)| *lives != ShelfLives::default()).collect();
+    }
+
     /// The gateway may not have been running since `last_run`, so that time does not count against any sensor.
     pub fn note_pause(&mut self, last_run: Instant, now: Instant) {
         // One that is always late must still make frames.
         if self.sensors.iter().any(|sensor| sensor.is_awaited(last_run)) {
             return;
         }
-        for sensor in self.sensors.iter_mut().filter(|sensor| last_run < sensor.expires()) {
-            sensor.awaited_until = sensor.awaited_until.max(now + (sensor.expires() - last_run).min(sensor.life));
+        for sensor in self.sensors.iter_mut().filter(|sensor| last_run < sensor.overdue_from()) {
+            sensor.awaited_until = sensor.awaited_until.max(now + (sensor.overdue_from() - last_run).min(sensor.life));
             self.settled = self.settled.max(sensor.awaited_until);
         }
     }
@@ -185,6 +217,8 @@ impl Sensors {
                     arrived: Instant::LONG_AGO,
                     period: Duration::ZERO,
                     life: READING_LIFE,
+                    last_slow: Instant::LONG_AGO,
+                    shelf_lives: self.shelf_lives.get(&(device.clone(), input.clone())).copied().unwrap_or_default(),
                     awaited_until: Instant::LONG_AGO,
                     lapses: [None; 2],
                     recent: Recent::default(),
@@ -218,19 +252,22 @@ impl Sensors {
         }
         let is_first = sensor.sampled == Instant::LONG_AGO;
         let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
-        sensor.tally.add(taken, expired <= taken, &sensor.columns, values);
+        sensor.tally.add(taken, expired, &sensor.columns, values);
         // Samples that have waited through a pause leave no gap, unless the gateway has run and found one.
         let was_missed = expired.max(sensor.awaited_until) <= now || taken - sensor.sampled >= PATIENCE;
         if expired < arrived && was_missed {
             sensor.recent.note(expired.max(sensor.arrived), &sensor.columns, None);
         }
-        if age > SLOW_READING_LIFE {
+        if age > sensor.shelf_lives.shortest.longest() {
             sensor.lapses = [sensor.lapses[1], Some((arrived, age))];
         }
         sensor.period = if is_first { Duration::ZERO } else { arrived - sensor.arrived };
         (sensor.sampled, sensor.arrived, sensor.life) = (taken, arrived, reading_life(age));
         if sensor.life == READING_LIFE {
             sensor.lapses = [None; 2];
+        }
+        if is_first || sensor.life != READING_LIFE {
+            sensor.last_slow = arrived;
         }
         sensor.recent.note(
             arrived,
@@ -247,18 +284,19 @@ impl Sensors {
     }
 
     /// When the reading was taken, and its columns. `None` if it is old, lacks a column, or claims to be from the future.
-    pub fn read(&self, id: SensorId, input: &Input, now: Instant) -> Option<(Instant, Values)> {
-        let (columns, (taken, values)) = (&self.sensors[id.0].columns, self.sensors[id.0].fresh(now)?);
+    pub fn read(&self, id: SensorId, (input, timing): (&Input, Timing), now: Instant) -> Option<(Instant, Values)> {
+        let sensor = &self.sensors[id.0];
+        let (columns, (taken, values)) = (&sensor.columns, sensor.within(ShelfLife::of(input, timing), now)?);
         let value = |wanted| Some(values[columns.iter().position(|column| column == wanted)?]);
         Some((*taken, input.columns.iter().map(value).collect::<Option<_>>()?))
     }
 
     /// What [`read`](Sensors::read) has given over the last few seconds, newest first.
-    pub fn read_recent(&self, id: SensorId, input: &Input, now: Instant) -> Vec<Stay> {
-        let sensor = &self.sensors[id.0];
+    pub fn read_recent(&self, id: SensorId, (input, timing): (&Input, Timing), now: Instant) -> Vec<Stay> {
+        let (sensor, shelf_life) = (&self.sensors[id.0], ShelfLife::of(input, timing));
         let mut stays = sensor.recent.read(&input.columns, now);
-        if sensor.fresh(now).is_none() {
-            stays.insert(0, (now.min(sensor.expires().max(sensor.arrived)), None));
+        if sensor.within(shelf_life, now).is_none() {
+            stays.insert(0, (now.min(sensor.end_of(shelf_life).max(sensor.arrived)), None));
         }
         stays
     }
@@ -272,25 +310,34 @@ impl Sensors {
     }
 
     /// When its reading will be missing, if it has one.
-    pub fn expires(&self, id: SensorId, now: Instant) -> Option<Instant> {
-        self.sensors[id.0].fresh(now).map(|_| self.sensors[id.0].expires())
+    pub fn expires(&self, id: SensorId, shelf_life: ShelfLife, now: Instant) -> Option<Instant> {
+        self.sensors[id.0].within(shelf_life, now).map(|_| self.sensors[id.0].end_of(shelf_life))
     }
 
-    /// When the one of these with the oldest reading is likely to measure again, unless it is quick.
-    pub fn next_slow_measurement(&self, ids: impl Iterator<Item = SensorId>, now: Instant) -> Option<Instant> {
-        let read = ids.map(|id| &self.sensors[id.0]).filter(|sensor| sensor.fresh(now).is_some());
-        let oldest = read.min_by_key(|sensor| sensor.sampled).filter(|sensor| sensor.life == SLOW_READING_LIFE)?;
-        Some((oldest.arrived + oldest.period).min(oldest.expires()))
+    /// When the one of these with the oldest date is likely to measure again, unless it is quick or its reading is held.
+    pub fn next_slow_measurement(
+        &self,
+        ids: impl Iterator<Item = (SensorId, ShelfLife)>,
+        now: Instant,
+    ) -> Option<Instant> {
+        let read = ids
+            .map(|(id, life)| (&self.sensors[id.0], life))
+            .filter(|(sensor, life)| sensor.within(*life, now).is_some());
+        let date = |(sensor, life): &(&Sensor, ShelfLife)| life.date(sensor.sampled, Instant::NEVER);
+        let (oldest, life) = read.min_by_key(date).filter(|it| it.0.life == SLOW_READING_LIFE && date(it) <= now)?;
+        Some((oldest.arrived + oldest.period).min(oldest.end_of(life)))
     }
 
-    /// Each device whose readings keep running out before the next come, and how old they then are.
-    pub fn too_slow(&self, now: Instant) -> impl Iterator<Item = (&DeviceName, Duration)> {
+    /// Each device whose readings keep running out before the next come, how old they then are, and the age at which they do.
+    pub fn too_slow(&self, now: Instant) -> impl Iterator<Item = (&DeviceName, Duration, Duration)> {
         self.ids.iter().filter_map(move |((device, _), id)| {
-            let Sensor { lapses: [Some((before, _)), Some((_, age))], is_offered: true, .. } = self.sensors[id.0]
+            let Sensor { lapses: [Some((before, _)), Some((_, age))], is_offered: true, shelf_lives, .. } =
+                self.sensors[id.0]
             else {
                 return None;
             };
-            (now - before < SLOWNESS_MEMORY.max(age * 3)).then_some((device, age))
+            let life = shelf_lives.shortest.longest();
+            (age > life && now - before < SLOWNESS_MEMORY.max(age * 3)).then_some((device, age, life))
         })
     }
 
@@ -300,11 +347,31 @@ impl Sensors {
         for ((device, name), id) in &self.ids {
             let sensor = &mut self.sensors[id.0];
             let last = sensor.fresh(now).map(|(_, values)| values.clone());
+            sensor.tally.count_until(now, (sensor.sampled, sensor.expires()));
             let named =
                 |(columns, summary)| (InputName { device: device.clone(), name: name.clone(), columns }, summary);
             summaries.extend(sensor.tally.close(&sensor.columns, last).into_iter().map(named));
         }
         summaries
+    }
+
+    /// The later samples of each of these devices count for its cause.
+    pub fn note_causes(&mut self, causes: &BTreeMap<&DeviceName, Cause>) {
+        for ((device, _), id) in self.ids.iter().take_while(|_| !causes.is_empty()) {
+            if let Some(cause) = causes.get(device) {
+                self.sensors[id.0].tally.cause = Some(cause.clone());
+            }
+        }
+    }
+
+    pub fn take_spells(&mut self) -> Vec<(Cause, InputName, Spell)> {
+        let mut spells = Vec::new();
+        for ((device, name), id) in &self.ids {
+            for (cause, columns, spell) in self.sensors[id.0].tally.take_spells() {
+                spells.push((cause, InputName { device: device.clone(), name: name.clone(), columns }, spell));
+            }
+        }
+        spells
     }
 
     /// For an input such as `clock(inverter; day, hour)`.
@@ -338,15 +405,29 @@ impl Sensors {
 }
 
 impl Sensor {
-    fn expires(&self) -> Instant {
+    /// When a sensor that reports as often as the usual lease needs would have done so again.
+    fn overdue_from(&self) -> Instant {
         self.sampled + self.life
     }
 
+    fn end_of(&self, shelf_life: ShelfLife) -> Instant {
+        self.sampled + shelf_life.length((self.life == READING_LIFE).then(|| self.arrived - self.last_slow))
+    }
+
+    /// When no duty counts its sample any longer.
+    fn expires(&self) -> Instant {
+        self.end_of(self.shelf_lives.longest)
+    }
+
     fn is_awaited(&self, now: Instant) -> bool {
-        self.is_offered && (self.expires()..self.awaited_until).contains(&now)
+        self.is_offered && (self.overdue_from()..self.awaited_until).contains(&now)
     }
 
     fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {
-        self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < self.life)
+        self.within(self.shelf_lives.longest, now)
+    }
+
+    fn within(&self, shelf_life: ShelfLife, now: Instant) -> Option<&(Instant, Values)> {
+        self.sample.as_ref().filter(|(taken, _)| *taken <= now && now < self.end_of(shelf_life))
     }
 }

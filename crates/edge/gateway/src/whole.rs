@@ -85,7 +85,14 @@ pub struct Whole {
 
 impl Whole {
     pub fn none(lease: Duration) -> Whole {
-        Whole { command: Command::Failsafe, missing: 0, came: Instant::LONG_AGO, lease }
+        Whole { command: Command::Failsafe, missing: u32::MAX, came: Instant::LONG_AGO, lease }
+    }
+
+    /// Until its plan has had a whole answer, it goes on from what an older plan has in force, and from what that one's last whole answer lacked.
+    pub fn go_on_from(&mut self, command: &Command, missing: u32) {
+        if self.came == Instant::LONG_AGO {
+            (self.command, self.missing) = (command.clone(), missing);
+        }
     }
 
     /// For a command that rests on such a state. When a site returns, the state hears of that well within a lease.
@@ -114,8 +121,8 @@ impl Whole {
     }
 
     fn doubt(&mut self, command: Command, tightness: Tightness, missing: u32) -> Command {
-        // Otherwise this plan has never heard them, or doing without them may be what lifted a cut.
-        let had_them = self.came > Instant::LONG_AGO && missing > self.missing;
+        // Otherwise no plan has heard them, or doing without them may be what lifted a cut.
+        let had_them = missing > self.missing;
         if had_them && command == self.command {
             return command;
         }

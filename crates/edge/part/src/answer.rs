@@ -6,13 +6,13 @@
 use std::sync::Arc;
 
 use poletop_plan::{CellId, Lane, Revision};
+use poletop_protocol::order::Proof;
 use poletop_protocol::past::Since;
-use poletop_protocol::{Digest, Frame, Instant, Remote, Stamps, Stir, Strays, Trace, Waypoint};
+use poletop_protocol::{Frame, Instant, Remote, Stir, Strays, Trace};
 use smallvec::{SmallVec, smallvec};
 
-use crate::below::{Below, Kind};
+use crate::below::Kind;
 use crate::replay::{Pasts, restarted_at, watched_until};
-use crate::routes::digest_of;
 use crate::{Computation, Coverage, Node, Received, View};
 
 /// What a part's own news counts for in its answers. A twin that lacks some cannot make up for it with that of other branches.
@@ -40,6 +40,7 @@ pub struct Basis {
     pub id: u64,
     pub joined: Joined,
     oldest: Instant,
+    held_ms: u32,
     /// The owner may add what it knows of a parent that gave no answer.
     pub coverage: Coverage,
     left_for: Revision,
@@ -50,11 +51,7 @@ pub struct Basis {
     restarted: Option<Instant>,
     news: u32,
     moves: u16,
-    made: Option<Stamps>,
-    route: u64,
-    digest: Option<Digest>,
-    passed: Vec<Waypoint>,
-    pub(crate) stands_for: Option<Waypoint>,
+    proofs: SmallVec<[Proof; 1]>,
     pub(crate) pasts: Pasts,
 }
 
@@ -166,24 +163,7 @@ impl Computation {
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
-        let of_child =
-            |(place, below): (usize, &Below)| below.lanes().map(move |lane| view_of(lane).frames[place].as_ref());
-        let passed_on = parent.filter(|_| !rules.has_own_lane);
-        let (digest, (route, passed)) = match passed_on {
-            Some(parent) => (None, (0, parent.frame.passed.clone())),
-            None => {
-                let frames = Vec::from_iter(
-                    rules.below.iter().enumerate().flat_map(of_child).chain((rules.depth > 0).then_some(parent)),
-                );
-                let kinds = rules.below.iter().flat_map(|below| below.lanes().map(|_| below.kind));
-                let digest = digest_of(&frames, kinds.chain([Kind::Site]));
-                let twins = self.courses.iter().filter(|(_, it)| it.is_an_answer);
-                (digest, self.down.routes.extend((id, digest), &frames, twins, self.rules.timing.lease(), node))
-            }
-        };
-        let added = own.frames.iter().flatten().filter(|_| passed_on.is_none());
-        let made = Stamps::of(added.chain(parent).map(|it| it.frame.made));
-        let stands_for = passed_on.map(Received::waypoint);
+        let proofs = self.proofs(own, above);
         let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, oldest, now)).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         let left_for =
@@ -193,10 +173,13 @@ impl Computation {
         let strayed_without =
             views.iter().map(|it| it.strayed_without()).fold(above.map_or(0, |it| it.strays.unreached), u32::max);
         let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
+        let held = views.iter().map(|it| (it.oldest, it.measured())).chain(above.map(|it| (it.oldest, it.measured())));
+        let measured = held.filter(|(dated, measured)| measured < dated).map(|it| it.1).fold(oldest, Instant::min);
         Basis {
             id,
             joined,
             oldest,
+            held_ms: Frame::held(oldest - measured),
             coverage,
             left_for,
             rewired_after,
@@ -206,13 +189,20 @@ impl Computation {
             restarted,
             news,
             moves,
-            made,
-            route,
-            digest,
-            passed,
-            stands_for,
+            proofs,
             pasts,
         }
+    }
+
+    /// The parent's go on as they are. Without those, its own view gives the lanes above too, but lacks the rest of their gateways.
+    fn proofs(&self, own: &View, above: Option<&Frame>) -> SmallVec<[Proof; 1]> {
+        let mut proofs = above.map(|frame| frame.proofs.clone()).unwrap_or_default();
+        if let Some(proof) = &own.proof {
+            let in_lane = |lane: usize| Proof { lane: lane as Lane, digest: None, ..proof.clone() };
+            proofs.extend(self.lanes_up().filter(|_| above.is_none()).map(in_lane));
+            proofs.extend(self.has_own_lane().then(|| proof.clone()));
+        }
+        proofs
     }
 
     /// The answer of the last pass down for one child or gateway. It is `None` for a site that is not in the cut, since that
@@ -242,6 +232,7 @@ impl Computation {
     /// All that the last pass down says of these cells, but for their contents.
     pub(crate) fn frame_about(&self, cells: impl Iterator<Item = CellId> + Clone, basis: &Basis) -> Frame {
         Frame {
+            edition: self.rules.edition,
             partial: self.down.partial.of_cells(cells.clone()),
             premature: self.down.premature.of_cells(cells.clone()),
             strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells)),
@@ -250,13 +241,10 @@ impl Computation {
             left_for: basis.left_for,
             rewired_after: basis.rewired_after,
             shares_rows: basis.shares_rows,
+            held_ms: basis.held_ms,
             news: basis.news,
             moves: basis.moves,
-            route: basis.route,
-            made: basis.made,
-            digest: basis.digest,
-            passed: basis.passed.clone(),
-            stands_for: basis.stands_for,
+            proofs: basis.proofs.clone(),
             ..basis.coverage.frame(basis.id, basis.oldest)
         }
     }

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use poletop_protocol::past::{Past, Since};
-use poletop_protocol::{Frame, Instant, Stamps, Stir, Strays, Trace};
+use poletop_protocol::{Frame, Instant, Stir, Strays, Trace};
 use smallvec::{SmallVec, smallvec};
 
-use crate::routes::digest_of;
 use crate::{Computation, Node, Received, View};
 
 #[derive(Clone)]
@@ -15,17 +14,9 @@ pub struct Choice {
     pub view: Arc<View>,
 }
 
-/// What a pass up gives.
-pub struct Offer {
-    pub frame: Arc<Frame>,
-    /// Whether some child's frame is from another sender than in the choice before. That sender cannot be answered until
-    /// this choice has been, so it counts as a move at every level of the tree.
-    pub has_a_new_sender: bool,
-}
-
 impl Computation {
     /// The parent's frame of the newest view. `None` at the root, or if there is no view yet.
-    pub fn choose(&mut self, node: &mut impl Node) -> Option<Offer> {
+    pub fn choose(&mut self, node: &mut impl Node) -> Option<Frame> {
         let view = &self.view.clone().filter(|_| self.rules.depth > 0)?;
         let (rules, now) = (&self.rules, node.now());
         self.circuit.load(|_| view, node);
@@ -33,11 +24,10 @@ impl Computation {
         let is_new_sender = |(new, old): (&Option<Received>, &Option<Received>)| {
             new.as_ref().is_some_and(|new| !old.as_ref().is_some_and(|old| old.is_from_same_start(new)))
         };
-        let has_a_new_sender = self
-            .offered
-            .as_ref()
-            .or(self.choices.back())
-            .is_some_and(|last| view.frames.iter().zip(&last.view.frames).any(is_new_sender));
+        // A new sender cannot be answered until this choice has been, so it counts as a move at every level of the tree.
+        let last = self.chosen.replace(view.clone());
+        let last = last.as_ref().or(self.choices.back().map(|it| &it.view));
+        let has_a_new_sender = last.is_some_and(|last| view.frames.iter().zip(&last.frames).any(is_new_sender));
         self.sender_changes = self.sender_changes.wrapping_add(has_a_new_sender.into());
 
         let sent = &rules.circuit.to_parent;
@@ -51,19 +41,15 @@ impl Computation {
         let own = self.circuit.premature_steps(&vec![view.clone(); usize::from(rules.depth) + 1], None, true, now);
         self.up.premature.follow_places((|it| &it.premature, own), rules, |_| view, None);
         self.up.strays.follow_places((|it| &it.strays.places, Vec::new()), rules, |_| view, None);
-        // A gateway's choice is one frame of its readings, and none of those is older than in the one before.
-        let (id, digest, (route, passed)) = match &view.frames[..] {
-            [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, None, (0, Vec::new())),
-            frames => {
-                let (id, frames) = (node.next_number(), Vec::from_iter(frames.iter().map(Option::as_ref)));
-                let digest = digest_of(&frames, rules.below.iter().map(|below| below.kind));
-                let twins = self.courses.iter().filter(|(_, it)| !it.is_an_answer);
-                (id, digest, self.up.routes.extend((id, digest), &frames, twins, self.rules.timing.lease(), node))
-            }
+        // A gateway's choice is one frame of its readings.
+        let (id, made) = match &view.frames[..] {
+            [Some(readings)] if rules.are_a_gateways() => (readings.frame.id, readings.frame.made),
+            _ => (node.next_number(), None),
         };
         let cells = || sent.iter().map(|field| field.cell);
         let past = self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default();
         let frame = Frame {
+            edition: rules.edition,
             partial: self.up.partial.of_cells(cells()),
             premature: self.up.premature.of_cells(cells()),
             strays: Strays::new(view.strayed_without(), self.up.strays.of_cells(cells())),
@@ -72,12 +58,11 @@ impl Computation {
             left_for: view.left_for(),
             rewired_after: view.rewired_after(),
             shares_rows: view.shares_rows(),
+            held_ms: Frame::held(view.oldest - view.measured()),
             news: view.news,
             moves: view.moves,
-            route,
-            digest,
-            made: Stamps::of(view.frames.iter().flatten().map(|it| it.frame.made)),
-            passed,
+            made,
+            proofs: view.proof.iter().cloned().collect(),
             descent_ms: Frame::timing(view.depth),
             stirs,
             rows: self.circuit.evaluator.rows_up(),
@@ -85,7 +70,13 @@ impl Computation {
             ..view.coverage.frame(id, view.oldest)
         };
         self.offered = Some(Choice { name: id, view: view.clone() });
-        Some(Offer { frame: Arc::new(frame), has_a_new_sender })
+        Some(frame)
+    }
+
+    /// Takes over the views of another plan that sends the same shares, so that answers to its choices can be joined.
+    pub fn go_on_from(&mut self, same: &Computation) {
+        self.chosen.clone_from(&same.chosen);
+        (self.view, self.choices, self.sender_changes) = (same.view.clone(), same.choices.clone(), same.sender_changes);
     }
 
     /// Lets answers that give this name be joined with this view, for as long as it could hold a lease.
@@ -96,11 +87,8 @@ impl Computation {
 
     /// The last choice has been sent, so it may be answered. The first time, this traces it and gives its id and its view.
     pub fn keep_choice(&mut self, node: &mut impl Node) -> Option<(u64, Arc<View>)> {
-        let Choice { name: id, view } = self.offered.clone()?;
+        let Choice { name: id, view } = self.offered.take()?;
         let name = node.name_of(id);
-        if self.choices.iter().rev().any(|kept| kept.name == name) {
-            return None;
-        }
         if let Some(part) = self.number {
             node.trace(|| Trace::Chose { part, choice: id, children: view.remotes() });
         }

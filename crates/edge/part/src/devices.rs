@@ -17,12 +17,15 @@ pub struct Commands {
     pub orders: Vec<Order>,
 }
 
+#[derive(Clone)]
 pub struct Order {
     /// Its place in the duty.
     pub output: usize,
     pub command: Command,
     /// Whether the rules cannot be trusted for it, as for want of a reading.
     pub is_marked: bool,
+    /// Whether it could depend on a schedule of this gateway, other than by way of the parent.
+    pub reads_rows: bool,
     /// For a timer: since when its atom has held, if it does.
     pub spell: Option<Spell>,
     /// For a timer: its command in the newest moment of the past.
@@ -40,6 +43,12 @@ pub fn find_local(duty: &Duty, circuit: &Circuit) -> (Vec<bool>, bool) {
     let stopping = (0..).zip(duty.inputs.iter()).filter(|(_, input)| input.lane == duty.depth).map(|(cell, _)| cell);
     let has_own_lane = reached_from(stopping.collect()).zip(&is_local).any(|(is_reached, local)| is_reached && !local);
     (is_local, has_own_lane)
+}
+
+pub fn find_readers_of_rows(duty: &Duty, circuit: &Circuit) -> Vec<bool> {
+    let rows = (0..).zip(duty.inputs.iter()).filter(|(_, input)| input.is_scheduled).map(|(cell, _)| cell);
+    let cells = dependents(circuit, &Vec::from_iter(rows));
+    circuit.setpoints.iter().map(|&cell| cells[cell as usize]).collect()
 }
 
 impl Computation {
@@ -64,6 +73,7 @@ impl Computation {
             output,
             command: evaluator.command(output, &rules.outputs[output].kind),
             is_marked: evaluator.cells()[rules.circuit.setpoints[output] as usize].marked,
+            reads_rows: rules.reads_rows[output],
             spell: basis.pasts.spells.get(output).copied().flatten(),
             latest: basis.pasts.latest.get(output).cloned().flatten(),
         };

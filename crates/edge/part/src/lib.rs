@@ -23,7 +23,6 @@ mod coverage;
 mod devices;
 mod partial;
 mod replay;
-mod routes;
 mod view;
 
 use std::collections::VecDeque;
@@ -33,15 +32,15 @@ pub use answer::{Basis, Joined, Unusable};
 pub use bands::Wishes;
 use below::{Below, Kind};
 use choice::Choice;
-pub use choice::Offer;
 use circuit::Circuit;
 pub use coverage::Coverage;
 pub use devices::{Commands, Order};
 use partial::Partial;
 use poletop_plan::{Duty, Field, Input, Lane, Memory, NodeId, Output, Part, Timing};
+use poletop_protocol::edge::Heard;
 use poletop_protocol::past::MOST_MOMENTS;
-use poletop_protocol::{Course, Frame, Instant, Remote, Trace, Waypoint};
-use routes::Routes;
+use poletop_protocol::plans::Edition;
+use poletop_protocol::{Frame, Instant, Remote, Trace};
 pub use view::{Sight, View};
 
 /// What a computation needs of the controller or gateway that runs it.
@@ -64,6 +63,12 @@ pub struct Received {
     pub frame: Arc<Frame>,
 }
 
+impl From<&Heard> for Received {
+    fn from(heard: &Heard) -> Received {
+        Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() }
+    }
+}
+
 impl Received {
     /// What an answer calls it by, and so what its sender must [remember](Computation::remember) it as.
     pub fn name(&self) -> u64 {
@@ -72,10 +77,6 @@ impl Received {
 
     pub fn remote(&self) -> Remote {
         Remote { controller: self.sender, boot: self.boot, number: self.frame.id }
-    }
-
-    pub fn waypoint(&self) -> Waypoint {
-        Waypoint::of(self.remote(), &self.frame)
     }
 
     pub fn is_from_same_start(&self, other: &Received) -> bool {
@@ -93,12 +94,12 @@ pub struct Computation {
     view: Option<Arc<View>>,
     /// The views that have been sent up, oldest first.
     choices: VecDeque<Choice>,
-    /// That of the last pass up, sent or not.
+    /// That of the last pass up, until it is sent.
     offered: Option<Choice>,
+    /// Its view, sent or not.
+    chosen: Option<Arc<View>>,
     /// How often a child's frame has come from another sender than in the choice before. It wraps.
     sender_changes: u8,
-    /// See [`Computation::see_courses`].
-    courses: Vec<(Instant, Arc<Course>)>,
     up: Direction,
     down: Direction,
 }
@@ -109,11 +110,11 @@ struct Direction {
     partial: Partial,
     premature: Partial,
     strays: Partial,
-    routes: Routes,
 }
 
 /// A controller's part or a gateway's duty, as far as computing it goes.
 struct Rules {
+    edition: Edition,
     depth: Lane,
     timing: Timing,
     circuit: Arc<poletop_plan::Circuit>,
@@ -125,6 +126,8 @@ struct Rules {
     outputs: Arc<[Output]>,
     /// By output.
     is_local: Vec<bool>,
+    /// By output: whether it could depend on a schedule of this gateway.
+    reads_rows: Vec<bool>,
 }
 
 impl Rules {
@@ -137,17 +140,28 @@ impl Computation {
     /// The part must be [sound](poletop_engine::is_sound).
     pub fn new(part: Arc<Part>, memory: Memory, node: &mut impl Node) -> Computation {
         let (number, plan, revision, depth) = (node.next_number(), part.plan, part.revision, part.depth);
-        node.trace(|| Trace::Started { part: number, plan, revision, inputs: Vec::new(), outputs: Vec::new() });
+        node.trace(|| Trace::Started {
+            part: number,
+            program: Default::default(),
+            plan,
+            revision,
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+        });
         let below = Below::of_part(&part);
+        let takes = || (0..below.len()).map(|place| part.shares_below(place)).collect();
+        node.trace(|| Trace::Named { part: number, sends: vec![part.shares], takes: takes() });
         let rules = Rules {
+            edition: Edition::of(plan, revision),
             depth,
-            timing: part.timing,
+            timing: part.timing.of_frames(),
             circuit: part.circuit.clone(),
             has_own_lane: depth == 0 || below.iter().any(|below| below.sends_in(depth)),
             below,
             inputs: Arc::default(),
             outputs: Arc::default(),
             is_local: Vec::new(),
+            reads_rows: Vec::new(),
         };
         Computation::of_rules(rules, Some(number), memory)
     }
@@ -158,8 +172,10 @@ impl Computation {
         let circuit = circuit.filter(|circuit| circuit.bytes_to_run() <= memory.spare())?;
         let (is_local, has_own_lane) = devices::find_local(duty, &circuit);
         let rules = Rules {
+            edition: Edition::of(duty.plan, duty.revision),
             depth: duty.depth,
-            timing: duty.timing,
+            timing: duty.timing.of_frames(),
+            reads_rows: devices::find_readers_of_rows(duty, &circuit),
             circuit: Arc::new(circuit),
             below: vec![Below::of_duty(duty)],
             has_own_lane,
@@ -179,24 +195,11 @@ impl Computation {
             view: None,
             choices: VecDeque::new(),
             offered: None,
+            chosen: None,
             sender_changes: 0,
-            courses: Vec::new(),
             up: Direction::default(),
             down: Direction::default(),
         }
-    }
-
-    /// Those of the twins' recent frames, newest first. Its own will say which of them they have passed.
-    pub fn see_courses(&mut self, courses: Vec<(Instant, Arc<Course>)>) {
-        self.courses = courses;
-    }
-
-    pub fn course_up(&self) -> Option<Course> {
-        self.up.routes.course(false, self.rules.timing.lease())
-    }
-
-    pub fn course_down(&self, last: &Basis) -> Option<Course> {
-        self.down.routes.course(true, self.rules.timing.lease()).filter(|_| last.stands_for.is_none())
     }
 
     /// For each input of its duty.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_engine::is_credible;
 use poletop_plan::{Lane, Revision, Rows};
 use poletop_protocol::host::Lineup;
+use poletop_protocol::order::Proof;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
 use poletop_protocol::timing::REMEMBERED;
 use poletop_protocol::{Frame, Instant, Remote};
@@ -14,7 +15,7 @@ use crate::below::{Below, Kind};
 use crate::{Computation, Coverage, Received, Rules};
 
 /// What the owner of a computation has from those below it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sight {
     /// By place.
     pub frames: Vec<Option<Received>>,
@@ -24,6 +25,8 @@ pub struct Sight {
     pub coverage: Coverage,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
+    /// A gateway needs none.
+    pub proof: Option<Proof>,
 }
 
 pub struct View {
@@ -39,6 +42,7 @@ pub struct View {
     pub moves: u16,
     /// As [`Sight::depth`].
     pub depth: Duration,
+    pub(crate) proof: Option<Proof>,
     /// For each of them that was given up, or restarted, within the time that pasts cover. It is empty if no timer depends on them.
     departed: Vec<Option<Departed>>,
     /// By lane, the moments of their pasts, lined up.
@@ -64,8 +68,9 @@ impl View {
     /// The frames of the `last` view need not be checked again.
     pub(crate) fn new(sight: Sight, last: Option<&View>, rules: &Rules, now: Instant) -> View {
         let below = &rules.below;
-        let Sight { mut frames, departures, mut coverage, depth } = sight;
+        let Sight { mut frames, departures, mut coverage, depth, proof } = sight;
         let has_refused = refuse_the_incredible(&mut frames, last, rules) > 0;
+        let proof = proof.map(|proof| Proof { digest: proof.digest.filter(|_| !has_refused), ..proof });
         let (mut departed, mut cuts) = (Vec::new(), Vec::new());
         if below.iter().any(Below::is_timed) {
             let departure = |place: usize| {
@@ -99,7 +104,7 @@ impl View {
         let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
         let moves = frames.iter().flatten().map(|heard| heard.frame.moves).fold(0, u16::wrapping_add);
-        View { frames, oldest, coverage, has_refused, news, moves, depth, departed, cuts }
+        View { frames, oldest, coverage, has_refused, news, moves, depth, proof, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its
@@ -142,6 +147,11 @@ impl View {
     /// The latest [`Frame::restarted`] of its frames.
     pub(crate) fn restarted_at(&self) -> Option<Instant> {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
+    }
+
+    /// The earliest [`Frame::measured`] of its frames.
+    pub(crate) fn measured(&self) -> Instant {
+        self.frames.iter().flatten().map(|heard| heard.frame.measured()).fold(self.oldest, Instant::min)
     }
 
     pub(crate) fn shares_rows(&self) -> bool {
@@ -235,6 +245,8 @@ impl Computation {
     /// Makes the newest view.
     pub fn see(&mut self, sight: Sight, now: Instant) -> &View {
         let view = View::new(sight, self.view.as_deref(), &self.rules, now);
+        // A gateway's choice is its newest view.
+        self.offered.take_if(|_| self.rules.are_a_gateways());
         self.view.insert(Arc::new(view))
     }
 }

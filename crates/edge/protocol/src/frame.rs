@@ -3,21 +3,35 @@
 use std::cmp::Ordering;
 use std::time::Duration;
 
-use poletop_plan::{Revision, Rows};
+use poletop_plan::{Lane, Revision, Rows, SharesName};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::edge::Dated;
+use crate::order::{Proof, Stamps};
 use crate::past::{Past, Since};
-use crate::{Digest, Instant, Places, Stamps, Waypoint};
+use crate::plans::{Edition, Revisions};
+use crate::{Instant, Places};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
     /// Rises throughout one start of the sender.
     pub id: u64,
+    /// The plan under which it was made.
+    pub edition: Edition,
+    /// Going up, what it has, for a receiver that may not know that plan. It is left out once the scope has settled on one.
+    pub shares: Option<SharesName>,
+    /// Going up, the plans under which any gateway below wants answers. Going down, those that the scope has a use for.
+    pub wanted: Revisions,
+    /// The same readings under other [plans](crate::plans).
+    pub others: Vec<Dated>,
     /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
     /// so this travels as an age, in the note.
     pub oldest: Instant,
+    /// A slow meter's sample is *held*: while its input's `fresh` allows, it is dated as if it had just been taken. No reading was
+    /// really [measured](Frame::measured) more than this long before `oldest`.
+    pub held_ms: u32,
     /// How many gateways it should cover and does not. One that withholds an optional state's row counts too.
     pub missing: u32,
     /// A bit for each child whose branch they are in. Children that are 32 places apart share one.
@@ -48,16 +62,10 @@ pub struct Frame {
     pub news: u32,
     /// The same for moves. It wraps. In a calm scope a move changes no date, so nothing else tells which frame has it.
     pub moves: u16,
-    /// Of two frames from one start of one sender that have the same route, the later has no older reading.
-    pub route: u64,
-    /// A gateway's own has none, since its id says as much.
-    pub digest: Option<Digest>,
-    /// It has no older reading than these frames of other routes either. Most are its sender's twins'.
-    pub passed: Vec<Waypoint>,
-    /// An answer that adds no readings to the parent's takes that one's place on its route, whichever twin makes it.
-    pub stands_for: Option<Waypoint>,
-    /// When its gateways made their frames. `None` if any has only just started.
+    /// When a gateway made it. `None` if that has only just started, and in a host's.
     pub made: Option<Stamps>,
+    /// Going up from a host, that of its table. Going down, one for each lane that has readings.
+    pub proofs: SmallVec<[Proof; 1]>,
     /// Going up, the sum of the hops from the sender to its farthest gateway.
     pub descent_ms: u16,
     /// Going up, by lane: what has happened to the readings that the receiver needs. Going down, the same counts as
@@ -93,7 +101,12 @@ impl Frame {
     pub fn empty(id: u64, oldest: Instant) -> Frame {
         Frame {
             id,
+            edition: Edition::default(),
+            shares: None,
+            wanted: Revisions::new(),
+            others: Vec::new(),
             oldest,
+            held_ms: 0,
             missing: 0,
             lacks: 0,
             unreached: 0,
@@ -108,11 +121,8 @@ impl Frame {
             restarted: None,
             news: 0,
             moves: 0,
-            route: 0,
-            digest: None,
-            passed: Vec::new(),
-            stands_for: None,
             made: None,
+            proofs: SmallVec::new(),
             descent_ms: 0,
             stirs: SmallVec::new(),
             answers: SmallVec::new(),
@@ -124,6 +134,15 @@ impl Frame {
     /// For [`Frame::descent_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
+    /// For [`Frame::held_ms`]. It is rounded up.
+    pub fn held(time: Duration) -> u32 {
+        time.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX)
+    }
+
+    pub fn measured(&self) -> Instant {
+        self.oldest - Duration::from_millis(self.held_ms.into())
     }
 
     pub fn watched_until(&self) -> Option<Instant> {
@@ -143,8 +162,13 @@ impl Frame {
             + self.strays.places.bytes()
             + self.stirs.len()
             + self.answers.len()
-            + self.passed.len()
+            + self.proofs.iter().map(|proof| 1 + proof.passed.len()).sum::<usize>()
             + self.past.size()
+            + self.others.iter().map(|it| 1 + it.frame.size()).sum::<usize>()
+    }
+
+    pub fn proof_of(&self, lane: Lane) -> Option<&Proof> {
+        self.proofs.iter().find(|proof| proof.lane == lane)
     }
 
     pub fn descent(&self) -> Duration {
@@ -179,9 +203,14 @@ impl Frame {
 
     /// Whether it says more than `old`, and not only the same on fresher readings. Its values are judged by their bands.
     pub fn has_moved_from(&self, old: &Frame) -> bool {
-        (&self.stirs, self.missing, self.lacks_the_living, &self.premature)
-            != (&old.stirs, old.missing, old.lacks_the_living, &old.premature)
+        self.missing != old.missing || self.has_stirred_since(old)
+    }
+
+    /// The same, however many gateways each lacks.
+    pub fn has_stirred_since(&self, old: &Frame) -> bool {
+        (&self.stirs, self.lacks_the_living, &self.premature) != (&old.stirs, old.lacks_the_living, &old.premature)
             || self.strays != old.strays
+            || self.has_more_plans_than(old)
             || self.stirs_since(old).any(|stir| stir != Stir::default())
     }
 }

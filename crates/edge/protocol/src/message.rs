@@ -83,6 +83,11 @@ pub enum Message {
     /// From a site's first host to its first gateway, which answers with an empty one. After a loss, from there to any
     /// controller, and on to the keepers' boards.
     RevokedOperators(Vec<OperatorRevocation>),
+
+    /// From a gateway, which will be heard again within so many seconds, unless that is 0. It is not answered.
+    Keepalive(u8),
+    /// To a gateway: these hosts are waiting to hear from it. From a host to a twin: it has not met these gateways.
+    Wanted(Vec<NodeId>),
 }
 
 /// How slices spread. See the controller's `stock`.

@@ -63,13 +63,13 @@ struct Differences(Vec<Moment>);
 
 /// A time, in milliseconds after the frame's [`oldest`](crate::Frame::oldest), so that it crosses links as that does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Since(i16);
+pub struct Since(i32);
 
 impl Since {
     /// It is rounded up.
     pub fn new(time: Instant, oldest: Instant) -> Since {
         let millis = (time.0.saturating_sub(oldest.0).saturating_add(999)).div_euclid(1_000);
-        Since(millis.clamp(i16::MIN.into(), i16::MAX.into()) as i16)
+        Since(millis.clamp(i32::MIN.into(), i32::MAX.into()) as i32)
     }
 
     pub fn time(self, oldest: Instant) -> Instant {
@@ -239,7 +239,7 @@ mod tests {
 
     #[test]
     fn moments_come_back_exactly() {
-        let moment = |(at, words): (i16, &[i64])| {
+        let moment = |(at, words): (i32, &[i64])| {
             let mut rows = Rows::of_shape(words.len() % 2);
             rows.push(words.iter().copied());
             Moment { since: Since(-at), rows }

@@ -26,13 +26,14 @@ pub enum Reason {
     LacksAPart,
     LacksRows,
     Forbidden,
+    Paced,
 }
 
 /// A phrase for an operator, to follow "because".
 impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str(match self {
-            Reason::Starting => "the gateway has just started, and waits for the leases of its last start to end",
+            Reason::Starting => "the gateway has just started, and writes nothing for 2 s",
             Reason::NoPermit => "the keepers' leader has given the gateway no permit for the device",
             Reason::PermitInDoubt => "the device may have been another gateway's, so a new permit is awaited",
             Reason::JustHandedOver => "its readings are from before the device came to this gateway",
@@ -52,6 +53,7 @@ impl fmt::Display for Reason {
             Reason::LacksAPart => "the gateway lacks an override or a schedule that was saved before its plan",
             Reason::LacksRows => "it may rest on rows of a schedule that have been replaced",
             Reason::Forbidden => "an override forbids it",
+            Reason::Paced => "the output has moved within the program's `pace`",
         })
     }
 }

@@ -24,6 +24,8 @@ pub const DISTRUSTED_CLOCK: &str = "its gateway does not trust its clock, and so
 pub const LOST_SAVE: &str = "its gateway follows a save of a schedule that the keepers have lost, until the next save or `--clear`. \
     `poletop watch` shows the present rows";
 pub const LACKS_A_PART: &str = "its gateway cannot get a plan, an override or a schedule that has been saved, and so follows no later change that would raise an output";
+/// Its hosts say this, since it may not hear a question.
+pub const LACKS_ITS_PLAN: &str = "its gateway is heard but has not taken the newest plan, and may be unable to receive";
 pub const FAILING_DISK: &str = "its gateway cannot write to its disk, which has its `kept` states and its overrides";
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].
@@ -150,8 +152,8 @@ pub struct OutputReport {
     pub obeyed: Option<Obeyed>,
     /// This and the next are left out unless [`Query::wants_answers`].
     pub held_back: Option<Box<HeldBack>>,
-    /// The one that has won, if the output is leased.
-    pub claim: Option<Box<Claimed>>,
+    /// One for each program, if the output is leased. The first has won.
+    pub claims: Vec<Claimed>,
     /// Why the driver cannot get writes through to the equipment.
     pub failure: Option<String>,
     /// Those that bound it. Their owners and reasons are left out unless [`Query::wants_answers`].
@@ -186,8 +188,9 @@ pub struct HeldBack {
 }
 
 /// What one program asks of a leased output, before any override.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Claimed {
+    pub program: poletop_plan::ProgramName,
     /// `None` if it asks for the fail-safe, or its lease has ended.
     pub value: Option<Number>,
     pub failsafe: Number,
@@ -196,6 +199,9 @@ pub struct Claimed {
     pub revision: Revision,
     /// The controller whose answer it was, or the gateway itself.
     pub host: Arc<str>,
+    /// This and the next are as in an [`OutputReport`], but of this program alone.
+    pub obeyed: Option<Obeyed>,
+    pub held_back: Option<Box<HeldBack>>,
 }
 
 /// Whether an input of this name is the calendar.

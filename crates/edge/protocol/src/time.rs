@@ -5,7 +5,7 @@ use std::time::Duration;
 
 /// Microseconds on a clock that runs through pauses and is never set. Its origin is the driver's choice, at or before
 /// the start of the node; a reading may be older than that.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Instant(pub i64);
 
 impl Instant {

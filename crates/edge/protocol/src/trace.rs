@@ -4,7 +4,11 @@
 //! answer on the way contributes one lane, that of its own depth: expand its choice through `Chose::children` down to
 //! the gateways, and take their readings of that lane. All other readings count as missing.
 
-use poletop_plan::{Command, Input, Lane, NodeId, Output, PlanName, Revision};
+use std::sync::Arc;
+
+use poletop_number::Number;
+use poletop_plan::write::Source;
+use poletop_plan::{Command, Input, Lane, NodeId, Output, PlanName, ProgramName, Revision, SharesName};
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
@@ -13,8 +17,17 @@ use crate::leaf::Values;
 /// Numbers are unique within one start of one node, and each is traced before it is used there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trace {
-    /// A part woke at a controller, or a gateway took up a duty. Only a gateway has inputs and outputs.
-    Started { part: u64, plan: PlanName, revision: Revision, inputs: Vec<Input>, outputs: Vec<Output> },
+    /// A part woke at a controller, or a gateway took up a duty. Only a gateway names its program, inputs and outputs.
+    Started {
+        part: u64,
+        program: ProgramName,
+        plan: PlanName,
+        revision: Revision,
+        inputs: Vec<Input>,
+        outputs: Vec<Output>,
+    },
+    /// The names of what that part's frames have, and of what it takes from those below. A frame of another plan counts only by these.
+    Named { part: u64, sends: Vec<SharesName>, takes: Vec<SharesName> },
     /// A gateway's choice: what it took for each input.
     Read { part: u64, choice: u64, readings: Vec<Option<Reading>> },
     /// A controller's choice, which lists those of its children and gateways.
@@ -27,6 +40,22 @@ pub enum Trace {
     /// the duty and its version. So does the `hold` that ends, or may end, a command to an output that is declared `hold`.
     /// The `answer` is the `host`'s, or the gateway's own if it has added readings to that.
     Served { part: u64, host: NodeId, answer: Remote, expires: Instant, outputs: Vec<(u32, u64, Command)> },
+    /// At an output that merges claims, what one program would now have written if it were alone. With `None` it has left.
+    Claimed { at: Instant, program: ProgramName, device: Arc<str>, output: Arc<str>, claim: Option<TracedClaim> },
+}
+
+/// As in a write. A renewal repeats its version.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TracedClaim {
+    pub value: Number,
+    pub source: Source,
+    /// Its value is then an abstention, or what an override has made of one.
+    pub abstains: bool,
+    pub failsafe: Number,
+    pub revision: Revision,
+    pub version: u64,
+    pub host: NodeId,
+    pub expires: Instant,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

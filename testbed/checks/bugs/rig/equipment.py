@@ -20,6 +20,8 @@ class Equipment(Record):
     Its samples begin anew with each connection, unless they keep to the beat of `first`.
     """
 
+    has_own_timer = False
+
     def __init__(
         self,
         cluster: Cluster,
@@ -52,7 +54,7 @@ class Equipment(Record):
         def send(**line: object) -> None:
             link.sendall(json.dumps(line).encode() + b"\n")
 
-        send(type="offer", devices=self.offered())
+        send(type="offer", devices=self.offered(), **({"own_timer": True} if self.has_own_timer else {}))
         background(self._listen, link)
         due = now() if self.first is None else now() + (self.first - now()) % self.period
         while True:

@@ -80,7 +80,7 @@ fn spells(commands: Vec<(Output, Command, Time)>, until: Time) -> impl Iterator<
 }
 
 /// A state has one for each column.
-fn lines(Output { device, name, kind }: &Output, command: &Command) -> Vec<CommandLine> {
+fn lines(Output { device, name, kind, .. }: &Output, command: &Command) -> Vec<CommandLine> {
     let names = match kind {
         OutputKind::State(state) => state.columns.iter().map(|column| format!("{name}.{}", column.name)).collect(),
         OutputKind::Hold(Repeats::ByNumber) => vec![name.to_string(), format!("{name}.number")],

@@ -53,6 +53,7 @@ pub struct FieldGateway {
     is_killed: bool,
     read_back: bool,
     wrong_bands: Option<poletop_scenario::WrongBands>,
+    keepalive: Option<std::time::Duration>,
     drift_ppm: f64,
     random: Random,
     process: Option<Box<Process>>,
@@ -74,8 +75,8 @@ struct Process {
     started: Time,
     /// Its last turn to be sampled.
     sampled: Time,
-    /// For each of the plant's sensors behind this gateway, in the order that they are sampled.
-    sensors: Vec<Option<SensorId>>,
+    /// For each of the plant's sensors behind this gateway, in the order that they are sampled, with the time of its last sample.
+    sensors: Vec<Option<(SensorId, Time)>>,
     /// There while it is paused.
     backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
     /// A save, with its edition and when it will be synced.
@@ -106,6 +107,7 @@ impl FieldGateway {
             rival: None,
             is_killed,
             read_back: scenario.devices.read_back,
+            keepalive: scenario.gateways.keepalive,
             drift_ppm,
             random,
             process,
@@ -129,9 +131,12 @@ impl FieldGateway {
         config.trace &= keeps_record;
         self.commands.keeps_record = keeps_record;
         self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
-        let (mut gateway, read_back) =
-            (Gateway::new(self.clock.at(now), config, Saved::clone(&self.disk)), self.read_back);
+        let (mut gateway, read_back) = (
+            Gateway::new(self.clock.at(now), config, Saved::clone(&self.disk)).with_keepalive(self.keepalive),
+            self.read_back,
+        );
         gateway.set_write_only(move |_, _| !read_back);
+        gateway.presume_own_timers();
         if let Some(kind) = self.wrong_bands {
             gateway.distort_bands(crate::wrong_bands::distortion(kind));
         }
@@ -243,20 +248,24 @@ impl FieldGateway {
         }
     }
 
-    /// Hands over the sample of the sensor whose turn this is, if it has one.
-    pub fn sample(&mut self, now: Time, turn: usize, device: &DeviceName, input: &Input, values: Option<&Values>) {
-        if let Some((rival, values)) = self.rival.as_mut().zip(values) {
+    /// Hands over the sample of the sensor whose turn this is, with when it was taken, unless the gateway has had it.
+    pub fn sample(&mut self, turn: usize, device: &DeviceName, input: &Input, sample: Option<(Time, &Values)>) {
+        if let Some((rival, (_, values))) = self.rival.as_mut().zip(sample) {
             rival.handle_sample(device, &input.offered.name, values);
         }
-        let taken = self.clock.at(now);
+        let clock = self.clock;
         let Some(Process { gateway, sensors, .. }) = self.running() else { return };
         sensors.resize(sensors.len().max(turn + 1), None);
         if !input.is_offered() {
-            return sensors[turn].take().into_iter().for_each(|sensor| gateway.withdraw(sensor));
+            return sensors[turn].take().into_iter().for_each(|(sensor, _)| gateway.withdraw(sensor));
         }
         let (name, columns) = (&input.offered.name, &input.offered.columns);
-        let sensor = *sensors[turn].get_or_insert_with(|| gateway.played_sensor(device, name, columns));
-        values.into_iter().for_each(|values| gateway.handle_sample(sensor, taken, values));
+        let (sensor, last) =
+            sensors[turn].get_or_insert_with(|| (gateway.played_sensor(device, name, columns), Time::NEVER));
+        if let Some((taken, values)) = sample.filter(|(taken, _)| taken != last) {
+            *last = taken;
+            gateway.handle_sample(*sensor, clock.at(taken), values);
+        }
     }
 
     /// A state, a clock or a schedule. A column that only another of the scenario's programs has reads as 0.
@@ -275,6 +284,7 @@ impl FieldGateway {
                     is_optional: false,
                     is_timed: false,
                     is_scheduled,
+                    held_for: Default::default(),
                     known_as: None,
                 })
                 .map(|values| values[0])
@@ -411,6 +421,10 @@ impl FieldGateway {
                 convert(expires);
                 poletop_record::make_room(&mut traces.served_at, 1);
                 traces.served_at.push(now);
+            }
+            Trace::Claimed { at, claim, .. } => {
+                *at = Instant(now.0 as i64);
+                claim.iter_mut().for_each(|claim| convert(&mut claim.expires));
             }
             _ => {}
         }

@@ -36,6 +36,11 @@ impl Field {
         {
             return;
         }
+        if let Some(life) = self.links.nat.filter(|_| from == row)
+            && self.mappings.get(&(to, from)).is_none_or(|&passed| now - passed >= life)
+        {
+            return;
+        }
         let forwarder = gateway.wired_to.filter(|&own| own != row);
         let is_on_uplink = forwarder.is_some() && from == row;
         self.cross(now, from, Packet { from, to, next: forwarder.unwrap_or(to), is_on_uplink, bytes });
@@ -81,6 +86,7 @@ impl Field {
         } else if let Some(gateway) = to.checked_sub(self.controllers.len()) {
             self.hand_to_gateway(now, gateway, from, packet.bytes);
         } else {
+            self.mappings.extend(self.links.nat.map(|_| ((from, to), now)));
             self.outbox.push_back((from - self.controllers.len(), to, packet.bytes));
         }
     }

@@ -96,9 +96,10 @@ impl Plant {
             by_name: Default::default(),
             inputs: Vec::new(),
             settings: scenario.devices,
+            meters: scenario.meters.clone(),
             feeders: Vec::new(),
             detached: None,
-            episodes: Episodes::new(scenario.devices.measure_every),
+            episodes: Episodes::new(scenario.meters.values().copied().fold(scenario.devices.measure_every, Ord::max)),
             step_phases: vec![Vec::new(); STEP_PHASES],
             events,
             playbacks: Default::default(),
@@ -154,6 +155,7 @@ impl Plant {
             self.by_name.insert(name.clone(), self.devices.len());
             gateways.iter().for_each(|&gateway| self.field.nodes[gateway].devices.push(self.devices.len()));
             self.driven += usize::from(driven);
+            self.failsafe.inverters += usize::from(driven && matches!(bodies.get(name), Some(Body::Inverter(..))));
             self.devices.push(Device {
                 name: name.clone(),
                 gateway: gateways[0],
@@ -164,7 +166,13 @@ impl Plant {
                 measures_from: Time(0) + Devices::POLL * first_poll.into(),
                 wave: None,
                 sensors: inputs
-                    .map(|input| Sensor { input, last: None, taken: None, series: Series::default() })
+                    .map(|input| Sensor {
+                        input,
+                        last: None,
+                        taken: None,
+                        next_report: None,
+                        series: Series::default(),
+                    })
                     .collect(),
                 writes: Writes::new(driven),
             });

@@ -48,6 +48,8 @@ pub struct Plant {
     by_name: FxHashMap<DeviceName, usize>,
     inputs: Vec<Input>,
     settings: Devices,
+    /// See [`Scenario::meters`](poletop_scenario::Scenario::meters).
+    meters: std::collections::BTreeMap<String, Duration>,
     /// In order of name.
     feeders: Vec<Feeder>,
     /// There while another program is the feeders' physics.

@@ -1,5 +1,7 @@
 //! A gateway's turn: each of its devices is read, and it is given the samples.
 
+use std::time::Duration;
+
 use poletop_record::Time;
 use rand::RngExt;
 
@@ -18,11 +20,16 @@ impl Plant {
         for place in 0..self.field.nodes[gateway].devices.len() {
             let index = self.field.nodes[gateway].devices[place];
             for sensor in 0..self.devices[index].sensors.len() {
-                let values = self.measure(now, gateway, index, sensor);
+                let input = &self.inputs[self.devices[index].sensors[sensor].input];
+                let every = self.meters.get(&*input.offered.name).copied();
+                let values = self.measure(now, gateway, (index, sensor), every);
                 let (device, node) = (&mut self.devices[index], &mut self.field.nodes[gateway]);
+                let is_muted = now < device.muted_until;
                 let (name, sensor) = (&device.name, &mut device.sensors[sensor]);
                 let input = &self.inputs[sensor.input];
-                node.sample(now, turn, name, input, values.as_ref());
+                // A meter with a period of its own repeats its last report to a gateway that has missed it.
+                let last = sensor.taken.zip(sensor.last.as_ref()).filter(|_| every.is_some() && !is_muted);
+                node.sample(turn, name, input, values.as_ref().map(|values| (now, values)).or(last));
                 turn += 1;
                 if self.keeps_record && input.key.is_some() {
                     let is_kept = input.is_kept && !input.is_offered();
@@ -43,9 +50,21 @@ impl Plant {
     }
 
     /// `None` if the device has nothing new to say, is muted, or its sample is lost.
-    fn measure(&mut self, now: Time, gateway: usize, index: usize, sensor: usize) -> Option<Values> {
-        let device = Some(&mut self.devices[index])
-            .filter(|device| now >= device.muted_until && device.is_due(now, self.settings.measure_every))?;
+    fn measure(
+        &mut self,
+        now: Time,
+        gateway: usize,
+        (index, sensor): (usize, usize),
+        every: Option<Duration>,
+    ) -> Option<Values> {
+        let device = &mut self.devices[index];
+        let is_due = match every {
+            Some(every) => device.reports(now, sensor, every),
+            None => device.is_due(now, self.settings.measure_every),
+        };
+        if !is_due || now < device.muted_until {
+            return None;
+        }
         let input = &self.inputs[device.sensors[sensor].input];
         let values = match now < self.frozen_until || device.sensors[sensor].taken == Some(now) {
             true => device.sensors[sensor].last.clone(),

@@ -139,7 +139,8 @@ fn assert_lapsed_and_came_back(record: &PlantRecord) {
     assert_eq!(lapse, Write { at: first.expires, source: Source::Lapse, value: lapse.value, ..first });
     assert_eq!((lapse.value.to_f64(), reading(record, "power", "i1", 7.9)[1]), (1.5, 1.5));
     assert!(again.at > at(8.0) && again.version > first.version && again.expires > at(12.0));
-    let in_failsafe = 2.0 * (again.at - lapse.at).as_secs_f64();
+    // Second 0 is the very start, when nothing is controlled yet.
+    let in_failsafe = 2.0 * ((first.at - Time(0)) + (again.at - lapse.at)).as_secs_f64();
     assert!((record.totals.failsafe_inverter_s - in_failsafe).abs() < 0.01, "{:?}", record.totals);
 }
 

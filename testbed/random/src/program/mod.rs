@@ -10,6 +10,7 @@ mod inequality;
 mod outputs;
 mod recursion;
 mod second_edition;
+mod teams;
 mod views;
 mod walk;
 
@@ -25,15 +26,21 @@ use crate::schema::{Declared, FACTS, INPUTS, Sort, TABLES};
 /// Drafts to try before settling for the best of them.
 const DRAFTS: usize = 12;
 
-/// Makes a program one that keepers accept after any other. Each output whose fail-safe would ignore a fact gets a `take`, and
-/// a stop leaves all but `limit` running, since a random deploy would otherwise loosen it.
+/// Makes a program one that keepers accept after any other. Each output whose fail-safe would ignore a fact gets a `take`.
+/// What a stop does goes by an output's name alone, since a random deploy would otherwise loosen it.
 pub fn deployable(mut text: String) -> String {
     let Ok(program) = poletop_language::check("random.rules", &text) else { return text };
     let loose = Vec::from_iter(program.loose_restraints().into_iter().map(|(rule, _)| program.rules[rule].head));
     let leased = program.relations.iter().enumerate().filter(|(_, it)| it.has_setpoints() && it.role != Role::Hold);
     let clauses = leased.map(|(id, output)| {
         let take = if loose.contains(&id) { " take min" } else { "" };
-        (output.span.end, take.to_owned() + if output.name == LIMIT { "" } else { " stop none" })
+        let stop = match &*output.name {
+            LIMIT => "",
+            "fan" => " stop none",
+            "tap" => " stop 1",
+            _ => " stop 0",
+        };
+        (output.span.end, [take, stop].concat())
     });
     for (end, clauses) in BTreeMap::from_iter(clauses).into_iter().rev() {
         text.insert_str(end, &clauses);

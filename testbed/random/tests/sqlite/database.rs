@@ -42,6 +42,8 @@ impl<'a> Database<'a> {
         };
         let failsafes = program.rules.iter().enumerate().filter(|(_, it)| it.failsafe || needs_no_reading(it));
         database.repeat(failsafes.map(|(rule, _)| query(rule, false).derive("failsafes", &[])))?;
+        let latches = program.latches().into_keys();
+        database.repeat(latches.map(|rule| query(rule, false).derive_unmarked(&query(rule, true))))?;
         database.mark_through_states()?;
         database.bound_by_own_rows()?;
         Ok(database)
@@ -122,7 +124,7 @@ impl<'a> Database<'a> {
         let relation = &self.program.relations[id];
         let columns = list((0..relation.columns.len()).map(|column| format!("c{column}")), ", ");
         let create = |table| format!("CREATE TABLE {table}{id}({columns}, UNIQUE({columns}));");
-        let mut sql = list(["rows", "bones", "marks", "blind", "failsafes", "drafts"].map(create), "");
+        let mut sql = list(["rows", "bones", "marks", "blind", "failsafes", "latched", "drafts"].map(create), "");
         let mut insert = |table: &str, row: &[Value]| {
             sql += &format!("INSERT INTO {table}{id} VALUES ({});", list(row.iter().map(literal), ", "));
         };
@@ -168,11 +170,14 @@ impl<'a> Database<'a> {
         };
         let devices = self.program.relations[output].device_table().expect("an output has devices");
         self.select(&format!(
-            "SELECT f.c0, coalesce(r.value, f.value), iif(r.value IS NULL, 'failsafe', 'rule')
+            "SELECT f.c0, coalesce(r.value, l.value, f.value), iif(coalesce(r.value, l.value) IS NULL, 'failsafe', 'rule')
              FROM (SELECT c0, {take}(c1) AS value FROM failsafes{output}
                    WHERE c0 IN (SELECT c0 FROM rows{devices}) GROUP BY c0) f
              LEFT JOIN (SELECT c0, {take}(c1) AS value FROM rows{output}
-                        WHERE c0 NOT IN (SELECT c0 FROM marks{output}) GROUP BY c0 HAVING {agreed}) r USING (c0)"
+                        WHERE c0 NOT IN (SELECT c0 FROM marks{output}) GROUP BY c0 HAVING {agreed}) r USING (c0)
+             LEFT JOIN (SELECT c0, {take}(c1) AS value FROM latched{output}
+                        WHERE c0 IN (SELECT c0 FROM marks{output}) GROUP BY c0) l
+                    ON l.c0 = f.c0 AND {take}(l.value, f.value) <> f.value"
         ))
     }
 

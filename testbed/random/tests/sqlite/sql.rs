@@ -64,6 +64,16 @@ impl<'a> Query<'a> {
         format!("{} SELECT * FROM ({}) WHERE {}", self.insert(into), self.heads(rules), list(columns, " AND "))
     }
 
+    /// Adds the heads of the bindings that do not fault, and read no marked row. `bare` is the same rule in the skeleton.
+    pub fn derive_unmarked(&self, bare: &Query) -> String {
+        let unmarked = list(self.rule.reads().map(|atom| format!("NOT {}", bare.exists("marks", atom))), " AND ");
+        format!(
+            "{} SELECT c0, c1 FROM ({}) WHERE holds AND c1 IS NOT NULL",
+            self.insert("latched"),
+            self.bindings(&unmarked)
+        )
+    }
+
     /// Marks the heads of the bindings that fault, and of the groups whose total does.
     pub fn mark_faults(&self, rules: &[Query]) -> [String; 2] {
         let columns = &self.program.relations[self.rule.head].columns;

@@ -178,7 +178,7 @@ fn faults(path: &Path) -> Result<Vec<Fault>> {
 fn saved(folder: &Path, revisions: Vec<RevisionFiles>) -> Result<BTreeMap<Revision, Saved>> {
     let mut parsed: BTreeMap<PathBuf, Arc<Sheet>> = BTreeMap::new();
     let mut all = BTreeMap::new();
-    for RevisionFiles { revision, program, sheets } in revisions {
+    for RevisionFiles { revision, program, beside, sheets } in revisions {
         let mut grid = Grid::default();
         for (name, holder) in sheets {
             let path = folder.join(format!("{holder}/{name}.csv"));
@@ -188,7 +188,7 @@ fn saved(folder: &Path, revisions: Vec<RevisionFiles>) -> Result<BTreeMap<Revisi
             grid.sheets.insert(name, parsed[&path].clone());
         }
         let program = ProgramText { name: program, text: read(&folder.join(format!("{revision}/program.rules")))? };
-        all.insert(revision, Saved { program, grid });
+        all.insert(revision, Saved { program, beside, grid });
     }
     Ok(all)
 }

@@ -40,6 +40,8 @@ struct RunFile {
 struct RevisionFiles {
     revision: Revision,
     program: String,
+    #[serde(default)]
+    beside: Vec<poletop_scenario::ProgramText>,
     sheets: BTreeMap<String, Revision>,
 }
 

@@ -82,7 +82,12 @@ impl Record {
                 }
             }
             let sheets = saved.grid.sheets.keys().map(|name| (name.clone(), stored[name.as_str()].1)).collect();
-            all.push(RevisionFiles { revision, program: saved.program.name.clone(), sheets });
+            all.push(RevisionFiles {
+                revision,
+                program: saved.program.name.clone(),
+                beside: saved.beside.clone(),
+                sheets,
+            });
         }
         Ok(all)
     }

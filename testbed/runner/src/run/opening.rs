@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use poletop_plant::process::Command;
 use poletop_record::Time;
-use poletop_scenario::{Action, Request, Traffic};
+use poletop_scenario::{Action, Traffic};
 
 use super::Run;
 
@@ -20,8 +20,7 @@ impl Run<'_> {
         }
         self.display.stage("starting the controllers".to_owned());
         if self.placement.is_first() {
-            let (program, grid) = (self.scenario.program.clone(), Some(self.scenario.grid.clone()));
-            self.operator.send(vec![Request::Deploy { program, grid, leave: Default::default() }], self.cluster)?;
+            self.operator.send(self.scenario.first_deploys(), self.cluster)?;
         }
         let left_down = self.catch_up()?;
         self.fleet.start(&left_down)
@@ -49,7 +48,7 @@ impl Run<'_> {
             self.sleep(self.record.run.zero - NOTICE)?;
             let Some(progress) = self.plant.progress()? else { continue };
             self.display.stage(format!("{} of {} devices under control", progress.controlled, progress.driven));
-            self.record.run.all_controlled = progress.controlled == progress.driven;
+            self.record.run.all_controlled = progress.controlled == progress.driven && self.operator.is_idle();
             if self.record.run.all_controlled && self.options.share.is_none() {
                 self.record.run.zero = self.clock.now() + NOTICE;
             }

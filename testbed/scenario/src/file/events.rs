@@ -12,7 +12,7 @@ use crate::{Disk, Event, Fault, Happening, Override, Overriding, PlantEvent, Qua
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 24] = [
+const EVENTS: [(&str, Read); 25] = [
     ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
@@ -31,6 +31,7 @@ const EVENTS: [(&str, Read); 24] = [
     ("fill", |reader, fields| reader.fault(fields, |_| Some(Fault::FullDisk))),
     ("clock", |reader, fields| reader.fault(fields, clock)),
     ("deploy", |reader, fields| reader.deploy(fields)),
+    ("remove", |_, fields| remove(fields)),
     ("put", |reader, fields| reader.put(fields).map(Happening::Operator)),
     ("delete", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Delete { relation, row }))),
     ("override", |_, fields| super::overrides::read(fields)),
@@ -220,6 +221,14 @@ impl Reader<'_> {
         let leave = fields.row("leave").unwrap_or_default();
         Some(Happening::Operator(Request::Deploy { program: self.files.program(fields)?, grid, leave }))
     }
+}
+
+fn remove(fields: &mut Fields) -> Option<Happening> {
+    fields.require(&["program"]);
+    let name = fields.text("program")?.parse().map_err(|why| {
+        fields.complain("program", format!("{why}"), "give the name after `program`, and not a file".to_owned());
+    });
+    Some(Happening::Operator(Request::Remove(name.ok()?)))
 }
 
 fn group(fields: &mut Fields) -> Option<Who> {

@@ -130,6 +130,12 @@ impl<'a> Fields<'a> {
         Some(list.into_iter().map(|(id, _)| id.to_owned()).collect())
     }
 
+    pub fn texts(&mut self, key: &'static str) -> Option<Vec<&'a str>> {
+        self.take(key, "a list of texts in quotes, such as [\"a.rules\"]", |value| {
+            value.get_ref().as_array()?.iter().map(|text| text.get_ref().as_str()).collect()
+        })
+    }
+
     pub fn row(&mut self, key: &'static str) -> Option<NamedRow> {
         self.take(key, "texts and numbers by column, such as { feeder = \"f1\", pu = 1.04 }", |value| {
             let cells = value.get_ref().as_table()?.iter();

@@ -66,6 +66,12 @@ impl Files<'_> {
         loaded.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()
     }
 
+    fn beside(&self, fields: &mut Fields) -> Vec<ProgramText> {
+        let read = |path: &str| ProgramText::read(&self.folder.join(path));
+        let loaded = fields.texts("beside").unwrap_or_default().into_iter().map(read);
+        loaded.filter_map(|it| it.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()).collect()
+    }
+
     /// One CSV file.
     fn sheet(&self, fields: &mut Fields, key: &'static str) -> Option<Arc<Sheet>> {
         let name = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
@@ -87,7 +93,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         let help = "it needs a controller.csv with the columns id, substation and kind".to_owned();
         fields.complain("grid", "this grid has no controllers".to_owned(), help);
     }
-    let program = files.program(&mut fields);
+    let (program, beside) = (files.program(&mut fields), files.beside(&mut fields));
     let length = fields.seconds("seconds");
     let seed = fields.whole("seed").unwrap_or(0);
     let sun = fields.share("sun").unwrap_or(0.0);
@@ -106,6 +112,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
+    let meters = fields.sections("meter").into_iter().filter_map(meter).collect();
     let (drift_ppm, clocks_stop_in_pauses) = section(&mut fields, "clocks", |clocks| {
         (clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0), clocks.flag("stop_in_pauses").unwrap_or(false))
     });
@@ -115,6 +122,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let mut scenario = Scenario {
         grid: grid?,
         program: program?,
+        beside,
         length: length?,
         seed,
         sun,
@@ -125,6 +133,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         device_links,
         gateways,
         devices,
+        meters,
         board_cores,
         wrong_bands,
         drift_ppm,
@@ -157,6 +166,7 @@ fn links(fields: &mut Fields) -> ConditionsChange {
         reorder: fields.share("reorder"),
         burst: fields.number("burst", 1.0..=10_000.0),
         pole_kbit_s: fields.number("pole_kbit_s", 0.1..=f64::INFINITY),
+        mtu: fields.number("mtu", 68.0..=65_535.0),
     }
 }
 
@@ -164,6 +174,8 @@ fn gateways(fields: &mut Fields) -> GatewayLinks {
     GatewayLinks {
         is_wired: fields.flag("wired").unwrap_or(false),
         has_one_radio: fields.flag("one_radio").unwrap_or(false),
+        nat: fields.seconds("nat_s"),
+        keepalive: fields.number("keepalive_s", 0.0..=255.0).map(|seconds| Duration::from_secs(seconds as u64)),
         weak: section(fields, "weak", |weak| {
             weak.require(&["share"]);
             weak.share("share").zip(Some(links(weak)))
@@ -193,6 +205,13 @@ fn measure_every(fields: &mut Fields) -> Option<Duration> {
         fields.complain("measure_every_s", "`measure_every_s` cannot have this value".to_owned(), help);
     }
     Some(every)
+}
+
+fn meter(mut fields: Fields) -> Option<(String, Duration)> {
+    fields.require(&["input", "every_s"]);
+    let (input, every_s) = (fields.text("input"), fields.number("every_s", 0.2..=86_400.0));
+    fields.finish();
+    Some((input?.to_owned(), Duration::from_millis((every_s? * 1000.0).round() as u64)))
 }
 
 fn devices(fields: &mut Fields) -> Devices {

@@ -25,15 +25,21 @@ impl Scenario {
             .maybe("read_back", (!self.devices.read_back).then_some(false))
             .maybe("measure_every_s", Some(self.devices.measure_every).filter(|it| *it != Devices::POLL).map(seconds))
             .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"));
+        let meter = |(input, every): (&String, &Duration)| {
+            Fields::default().with("input", &**input).with("every_s", seconds(*every)).0
+        };
         let clocks = Fields::default()
             .with("drift_ppm", self.drift_ppm)
             .maybe("stop_in_pauses", self.clocks_stop_in_pauses.then_some(true));
         let event = |(number, event)| Files { folder, prefix: format!("event-{number}/") }.event(event);
         let events: Vec<_> = self.events.iter().enumerate().map(event).collect::<io::Result<_>>()?;
+        let beside = |(number, program)| Files { folder, prefix: format!("beside-{number}/") }.program(program);
+        let beside: Vec<_> = self.beside.iter().enumerate().map(beside).collect::<io::Result<_>>()?;
         let files = Files { folder, prefix: String::new() };
         let scenario = Fields::default()
             .with("grid", files.sheets("grid", &self.grid)?)
             .with("program", files.program(&self.program)?)
+            .maybe("beside", Some(beside).filter(|beside| !beside.is_empty()))
             .with("seconds", self.length.as_secs_f64())
             .with("seed", i64::try_from(self.seed).map_err(io::Error::other)?)
             .with("sun", self.sun)
@@ -54,6 +60,7 @@ impl Scenario {
             .with("device_links", Fields::of_links(self.device_links).0)
             .maybe("gateways", Some(Fields::of_gateways(self.gateways).0).filter(|table| !table.is_empty()))
             .with("devices", devices.0)
+            .maybe("meter", Some(Vec::from_iter(self.meters.iter().map(meter))).filter(|meters| !meters.is_empty()))
             .with("clocks", clocks.0)
             .maybe("event", Some(events).filter(|events| !events.is_empty()));
         let path = folder.join("scenario.toml");
@@ -84,12 +91,14 @@ impl Fields {
     }
 
     fn of_links(
-        Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }: Conditions,
+        Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s, mtu }: Conditions,
     ) -> Fields {
-        Fields::default().links([delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some), pole_kbit_s)
+        Fields::default().links([delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some), pole_kbit_s, mtu)
     }
 
-    fn of_gateways(GatewayLinks { is_wired, has_one_radio, weak, dark, stalls, until }: GatewayLinks) -> Fields {
+    fn of_gateways(
+        GatewayLinks { is_wired, has_one_radio, nat, keepalive, weak, dark, stalls, until }: GatewayLinks,
+    ) -> Fields {
         let spells = |Spells { every, shortest, longest }| {
             let fields = Fields::default().with("every_s", seconds(every));
             fields.with("shortest_s", seconds(shortest)).with("longest_s", seconds(longest)).0
@@ -97,6 +106,8 @@ impl Fields {
         Fields::default()
             .maybe("wired", is_wired.then_some(true))
             .maybe("one_radio", has_one_radio.then_some(true))
+            .maybe("nat_s", nat.map(seconds))
+            .maybe("keepalive_s", keepalive.map(seconds))
             .maybe("weak", weak.map(|(share, change)| Fields::default().with("share", share).change(change).0))
             .maybe("dark", dark.map(spells))
             .maybe("stalls", stalls.map(spells))
@@ -104,16 +115,16 @@ impl Fields {
     }
 
     fn change(self, change: ConditionsChange) -> Fields {
-        let ConditionsChange { delay_ms, extra_delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s } =
+        let ConditionsChange { delay_ms, extra_delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s, mtu } =
             change;
-        self.links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
+        self.links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s, mtu)
             .maybe("extra_delay_ms", extra_delay_ms)
     }
 
-    fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>) -> Fields {
+    fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>, mtu: Option<f64>) -> Fields {
         let keys = ["delay_ms", "jitter_ms", "loss", "duplicate", "reorder", "burst"];
         let fields = keys.into_iter().zip(values).fold(self, |fields, (key, value)| fields.maybe(key, value));
-        fields.maybe("pole_kbit_s", pole_kbit_s)
+        fields.maybe("pole_kbit_s", pole_kbit_s).maybe("mtu", mtu)
     }
 
     fn fact(self, relation: &str, row: &NamedRow) -> Fields {
@@ -149,6 +160,7 @@ impl Files<'_> {
                 .with("program", self.program(program)?)
                 .maybe("leave", Some(leave.clone()).filter(|leave| !leave.is_empty()))
                 .maybe("grid", grid.as_ref().map(|grid| self.sheets("grid", grid)).transpose()?),
+            Happening::Operator(Request::Remove(program)) => Fields::doing("remove").with("program", program.as_str()),
             Happening::Operator(Request::Put { relation, row }) => Fields::doing("put").fact(relation, row),
             Happening::Operator(
                 request @ (Request::PutFile { relation, file } | Request::Schedule { relation, file }),

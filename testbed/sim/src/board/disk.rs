@@ -36,6 +36,7 @@ pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
     pub shelf: Vec<Parcel>,
     pub directives: StoredDirectives,
+    pub doorbells: Vec<poletop_protocol::link::Doorbell>,
     pub evidence: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
@@ -163,6 +164,7 @@ impl Files {
 
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
         self.shelf.clear();
+        self.doorbells.clear();
         self.directives = StoredDirectives::default();
         for slice in self.slices.values_mut() {
             if random.bool() {

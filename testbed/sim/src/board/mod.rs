@@ -48,7 +48,7 @@ pub enum KeeperInput {
     Synced,
     Compiled(Outcome),
     Done(poletop_keeper::Done),
-    Submit(Ticket, Request),
+    Submit(Ticket, Box<Request>),
     Read(Ticket),
     Found(Vec<poletop_plan::directive::Directive>),
     Lifted(Vec<poletop_plan::directive::Subject>),
@@ -155,7 +155,8 @@ impl Board {
         let slices = self.disk.synced.slices.values().cloned().collect();
         let slices = [slices, self.disk.synced.evidence.clone()].concat();
         let (shelf, directives) = (self.disk.synced.shelf.clone(), self.disk.synced.directives.clone());
-        let mut controller = Controller::new(now, config, Stored { slices, shelf, directives });
+        let doorbells = self.disk.synced.doorbells.clone();
+        let mut controller = Controller::new(now, config, Stored { slices, shelf, directives, doorbells });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(poletop_plant::wrong_bands::distortion(kind)));
         let is_charged = !around.options.keepers_work_for_free;
         let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));

@@ -198,6 +198,8 @@ impl Board {
             Action::StoreShelf { edition, parcels } => {
                 self.disk.write_shelf(now + Duration::from_micros(around.random.u64(SYNC_MICROS)), edition, parcels);
             }
+            Action::StoreDoorbells(all) if !self.disk.is_full => self.disk.synced.doorbells = all,
+            Action::StoreDoorbells(_) => {}
             Action::StoreEvidence(slices) => self.disk.write_evidence(slices),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {
@@ -260,7 +262,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
         KeeperInput::Compiled(outcome) => keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone()),
         KeeperInput::Done(done) => keeper.handle_done(done),
-        KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
+        KeeperInput::Submit(ticket, request) => keeper.submit(ticket, *request),
         KeeperInput::Found(found) => keeper.handle_found(found),
         KeeperInput::Lifted(subjects) => keeper.handle_lifted(subjects),
         KeeperInput::Numbered(number) => keeper.handle_numbered(number),

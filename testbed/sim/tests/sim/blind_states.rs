@@ -82,3 +82,60 @@ fn a_latch_that_trips_and_resets_writes_once_for_each() {
     let values = Vec::from_iter(stage.play().writes("limit", "f1i0").map(|write| write.value.to_f64()));
     assert_eq!(values, [0.0, 5.0]);
 }
+
+/// Each cuts an inverter to 0.25 by a latch that no gateway can read alone. The voltage is read only by the latch, or by a rule too.
+#[test]
+fn a_dead_sensor_lifts_no_latch_of_a_bus_or_a_neighbour_nor_one_with_no_take() {
+    let latches = "
+        state bus_trip(bus; on: 0..1 starts 0) at bus.
+        state trip(inverter; on: 0..1 starts 0) at inverter.
+        next bus_trip(B, 1) if bus(B, F, _), peak(F, V), V > 1.2.
+        next trip(I, 1) if hot(I).
+        any_trip(F) if trip(I, 1), inverter(I, B), bus(B, F, _).";
+    let ways = [
+        "limit(I, 5) if inverter(I, _). limit(I, 0.25) if inverter(I, B), bus_trip(B, 1).",
+        "limit(I, 5) if inverter(I, _), not hot(I). limit(I, 0.25) if inverter(I, B), bus(B, F, _), any_trip(F).",
+        "limit(I, 5 - 4.75 * T) if trip(I, T).",
+        "cap(F, min 0.25) if bus(B, F, _), bus_trip(B, 1). cap(F, min 5) if peak(F, _).
+        allowed(I, Kw) if inverter(I, B), bus(B, F, _), cap(F, Kw). limit(I, Kw) if allowed(I, Kw).",
+    ];
+    for (way, rules) in ways.into_iter().enumerate() {
+        let mut stage = village(&[latches, rules].concat(), 11.0);
+        if way == 2 {
+            stage.0.program.text = stage.0.program.text.replace(" take min", "");
+        }
+        swell(&mut stage, 1.0, 2.0);
+        mute(&mut stage, "f1b5", 4.0, 5.0);
+        let outcome = stage.play();
+        assert_eq!(highest_since(&outcome, "f1i0", 3.5), 0.25, "{rules}");
+    }
+}
+
+#[test]
+fn the_death_of_a_sensors_gateway_lifts_no_latch_of_another_bus() {
+    let rules = "
+        state trip(bus; on: 0..1 starts 0) at bus.
+        next trip(B, 1) if bus(B, F, _), peak(F, V), V > 1.2.
+        limit(I, 5) if inverter(I, _), not hot(I).
+        limit(I, 0.25) if inverter(I, B), trip(B, 1).";
+    let mut stage = village(rules, 14.0);
+    swell(&mut stage, 1.0, 2.0);
+    let outcome = Outcome::with_nothing_to_converge(&cut_off_f1b5(stage, 4.0, 30.0).0, Options::default());
+    assert_eq!(highest_since(&outcome, "f1i0", 3.5), 0.25);
+}
+
+#[test]
+fn a_latch_of_a_bus_neither_keeps_an_output_from_its_failsafe_nor_lifts_the_devices_own() {
+    let rules = "
+        state cap(bus; kw: 0..5 starts 5) at bus.
+        next cap(B, 0.5) if bus(B, F, _), peak(F, V), V > 1.2.
+        limit(I, Kw) if inverter(I, B), cap(B, Kw).";
+    for (is_tripped, failsafe) in [(false, 1.0), (true, 0.0)] {
+        let mut stage = village(&[LATCH, rules].concat(), 9.0);
+        if is_tripped {
+            swell(&mut stage, 1.0, 2.0);
+        }
+        mute(&mut stage, "f1b5", 4.0, 4.0);
+        assert_eq!(held_at(&stage.play(), "f1i0", 7.5), (failsafe, Source::Failsafe));
+    }
+}

@@ -87,7 +87,6 @@ fn a_dark_gateway_and_a_fact_or_a_deaf_one_alone_cost_the_others_no_failsafe() {
 }
 
 #[test]
-fn known_issue_a_deaf_gateway_and_a_fact_cost_the_others_no_failsafe() {
-    poletop_known::Issue { measure: "inverters that stay in fail-safe", right: 0.0, worst: 67.0 }
-        .is(bystanders_of(Fault::Deafness, true) as f64);
+fn a_deaf_gateway_and_a_fact_cost_the_others_no_failsafe() {
+    assert_eq!(bystanders_of(Fault::Deafness, true), 0);
 }

@@ -9,7 +9,7 @@ use crate::dead_link::with_dead_links;
 use crate::outcome::Outcome;
 use crate::stage::{KILL, SILENCE, Stage, named, program_at, repository, seconds};
 
-const PROGRAM: &str = "
+pub const PROGRAM: &str = "
     table feeder(id; controller) at controller.
     table bus(id; feeder, controller) at controller.
     table inverter(id; bus) at bus.
@@ -20,7 +20,7 @@ const PROGRAM: &str = "
     limit(I, 50) if inverter(I, _).
     limit(I, 40) if inverter(I, B), bus(B, F, _), peak(F, V), V > 1.2.";
 
-fn swell(bus: &str, centre_pu: f64, lasting: f64) -> Happening {
+pub fn swell(bus: &str, centre_pu: f64, lasting: f64) -> Happening {
     let (buses, period, lasting) = (vec![bus.into()], seconds(1.0), Some(seconds(lasting)));
     Happening::Plant(PlantEvent::Oscillate { buses, centre_pu, amplitude_pu: 0.0, period, lasting })
 }

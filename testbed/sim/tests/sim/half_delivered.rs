@@ -292,7 +292,11 @@ fn feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_
 
 /// These poles are an area with no depot. They hear every pole and gateway, but only one keeper, which dies. Gives the counts
 /// of each draw, through eight deploys.
-fn counts_with_poles_cut_off_from_the_keepers(poles: &[&str], draws: u64) -> Vec<BTreeSet<i64>> {
+fn counts_with_poles_cut_off_from_the_keepers(
+    poles: &[&str],
+    next: fn(u32) -> ProgramText,
+    draws: u64,
+) -> Vec<BTreeSet<i64>> {
     let mut stage = counting_village(14.0);
     let far = |text: String, pole: &&str| text.replace(&format!("{pole},s1"), &format!("{pole},far"));
     let controllers = poles.iter().fold(stage.0.grid.sheets["controller"].text().to_owned(), far);
@@ -310,19 +314,31 @@ fn counts_with_poles_cut_off_from_the_keepers(poles: &[&str], draws: u64) -> Vec
         let writes = writes.filter(|write| write.revision.0 > 1 || write.source == Source::Rule);
         writes.map(|write| write.value.to_f64() as i64 % 1_000).collect()
     };
-    let deploy = |stage: Stage, n: u32| stage.deploy(2.0 + f64::from(n), counting(1_000 * n));
+    let deploy = |stage: Stage, n: u32| stage.deploy(2.0 + f64::from(n), next(1_000 * n));
     (1..=8).fold(stage, deploy).draws(draws).map(counts).collect()
+}
+
+/// The count is the same, but every gateway's share is made by another rule.
+fn counting_otherwise(added: u32) -> ProgramText {
+    let ProgramText { name, text } = counting(added);
+    ProgramText { name, text: text.replace("voltage(B, _),", &format!("voltage(B, V), V < {added},")) }
+}
+
+#[test]
+fn the_shares_of_sites_that_lack_a_plan_count_if_it_makes_them_alike() {
+    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6", "p10"], counting, 3);
+    assert!(counts.iter().all(|it| *it == [BUSES_OF_F1].into()), "{counts:?}");
 }
 
 /// With three hosts their sites have no spare. The old plan goes on hearing them, and no new one does.
 #[test]
 fn no_value_of_a_new_plan_lacks_a_site_that_the_old_plan_still_hears() {
-    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6", "p10"], 20);
+    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6", "p10"], counting_otherwise, 20);
     assert!(counts.iter().all(|it| *it == [-1, BUSES_OF_F1].into()), "{counts:?}");
 }
 
 #[test]
 fn sites_that_no_keeper_can_reach_have_each_plan_from_their_spares() {
-    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6"], 3);
+    let counts = counts_with_poles_cut_off_from_the_keepers(&["p5", "p6"], counting_otherwise, 3);
     assert!(counts.iter().all(|it| *it == [BUSES_OF_F1].into()), "{counts:?}");
 }

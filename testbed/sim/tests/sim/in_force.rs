@@ -93,7 +93,7 @@ fn changes_that_wait_for_a_dead_site_and_then_for_a_dead_gateway_cost_the_others
 
 /// Each fact is a plan, which runs beside the last for a while. The boards have time to spare for one, but not for a stream of them.
 #[test]
-fn known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare() {
+fn a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to_spare() {
     let failsafes = |facts: u32| {
         let mut stage = village("");
         (stage.0.length, stage.0.board_cores) = (seconds(20.0), 0.004);
@@ -112,5 +112,5 @@ fn known_issue_a_stream_of_facts_costs_no_failsafe_on_boards_with_little_time_to
             .sum::<usize>()
     };
     assert_eq!(failsafes(1), 0, "even one fact is too much");
-    poletop_known::Issue { measure: "fail-safes in three draws", right: 0.0, worst: 1000.0 }.counts(failsafes(31));
+    assert_eq!(failsafes(31), 0);
 }

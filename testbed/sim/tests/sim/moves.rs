@@ -167,3 +167,15 @@ fn a_bus_that_is_given_to_a_pole_with_a_dead_gateway_does_not_fail_safe() {
         assert_eq!(outcome.writes("seen", inverter).last().unwrap().revision.0, 2);
     }
 }
+
+#[test]
+fn a_moved_device_does_not_wait_for_the_beat_of_a_long_lease() {
+    let mut stage = Stage::village("curtail", 18.0);
+    (stage.0.sun, stage.0.program.text) = (0.0, format!("lease 30 s.\n{}", stage.0.program.text));
+    let moved = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f1b9,");
+    let record = crate::outcome::simulate(&remodel(stage, 4.0, moved).0, Default::default()).unwrap();
+    let outcome = Outcome::unchecked(record);
+    assert!(outcome.verdict.promises_kept(), "{}", outcome.verdict);
+    let served = outcome.writes("limit", "f1i1").find(|write| write.revision.0 > 1 && write.source == Source::Rule);
+    assert!(served.is_some_and(|write| outcome.seconds(write.at) < 9.0), "{served:?}");
+}

@@ -991,17 +991,13 @@ fn a_timer_that_has_ended_stays_so_or_fails_safe_if_its_new_atom_has_only_just_b
     }
 }
 
-/// Nothing has failed, and one atom or the other has held all along. It shows in about two draws of five, for the timer's 3 s.
+/// Nothing has failed, and one atom or the other has held all along.
 #[test]
-fn known_issue_a_deploy_just_after_a_timers_new_atom_has_begun_costs_no_failsafe() {
-    let draws = raising_the_threshold(3.0, 8.3).draws(20).map(|stage| {
-        let outcome = stage.play();
-        let writes = Vec::from_iter(outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 7.0));
-        let ends = writes.iter().skip(1).map(|next| next.at).chain([outcome.record.run.end]);
-        let failsafes = writes.iter().zip(ends).filter(|(it, _)| it.source == Source::Failsafe);
-        failsafes.map(|(it, end)| (end - it.at).as_secs_f64()).sum()
-    });
-    poletop_known::Issue { measure: "seconds in fail-safe", right: 0.0, worst: 3.0 }.is_on_average(4, draws);
+fn a_deploy_just_after_a_timers_new_atom_has_begun_costs_no_failsafe() {
+    for outcome in raising_the_threshold(3.0, 8.3).draws(20).map(Stage::play) {
+        let mut writes = outcome.writes("limit", "f1i0").filter(|it| outcome.seconds(it.at) > 7.0);
+        assert_eq!(writes.find(|it| it.source == Source::Failsafe), None);
+    }
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::stage::{Stage, example, seconds};
 use crate::still::with_links_to_gateways;
 
 /// With 24 controllers it has 241 gateways, and sends about 1,400 datagrams a second.
-fn calm(controllers: usize, length: f64) -> Stage {
+pub fn calm(controllers: usize, length: f64) -> Stage {
     let mut stage = Stage::on(generate(Size::of(controllers), 7).unwrap(), example("curtail"), length);
     (stage.0.sun, stage.0.trace) = (0.3, false);
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));

@@ -27,6 +27,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::convergence::{WITHIN, saved_as};
 use super::omission::steady_sample;
+use crate::cuts::Cuts;
 use crate::history::History;
 use crate::reach::Span;
 use crate::revisions::Prepared;
@@ -34,7 +35,7 @@ use crate::tally::{Finding, Tally};
 use crate::troubles::Troubles;
 
 /// A cause lasts for [`WITHIN`] after its end, so with this a device has the 5 s that promise 1 gives it.
-const LONGEST: Duration = Duration::from_secs(2);
+pub const LONGEST: Duration = Duration::from_secs(2);
 /// Between two runs of the reference.
 const STEP: Duration = Duration::from_millis(500);
 
@@ -62,7 +63,7 @@ struct Suspect<'a> {
 
 impl<'a> Bystanders<'a> {
     /// It may run the reference about so many times.
-    pub fn new(record: &'a Record, runs: usize) -> Self {
+    pub fn new(Cuts { record, ages, .. }: &Cuts<'a>, runs: usize) -> Self {
         let (mut gateways, mut leased) = (FxHashMap::<_, FxHashMap<_, BTreeSet<_>>>::default(), BTreeSet::new());
         let deploys = record.operator.iter().filter(|it| it.verb == "deploy");
         for saved in deploys.filter_map(|it| record.revisions.get(&saved_as(record, it)?)) {
@@ -97,7 +98,7 @@ impl<'a> Bystanders<'a> {
         for (place, suspect) in suspects.iter().enumerate() {
             suspect.times().for_each(|at| probes.entry(at).or_default().push(place));
         }
-        let (probes, revisions) = (probes.into_iter().take(runs / 2).collect(), troubles.revisions());
+        let (probes, revisions) = (probes.into_iter().take(runs / 2).collect(), troubles.revisions(ages));
         Bystanders { record, troubles, gateways, revisions, spells, suspects, probes, found: Mutex::default() }
     }
 
@@ -156,7 +157,7 @@ impl<'a> Bystanders<'a> {
             for &(device, series) in &input.devices {
                 let mut gateways = self.gateways_of(prepared, input.name, device).into_iter().flatten();
                 if !gateways.any(|gateway| self.troubles.of(gateway).any(|spans| is_under_way(spans, at)))
-                    && let Some(sample) = steady_sample(series, &[], (at - STEP, at), at)
+                    && let Some(sample) = steady_sample((series, input.age), &[], (at - STEP, at), at)
                 {
                     input.add(&mut readings, device, &sample);
                 }

@@ -5,7 +5,6 @@
 
 use poletop_plan::OutputKind;
 
-use super::MAX_AGE;
 use crate::cuts::{Cuts, Gap};
 use crate::history::History;
 use crate::tally::Tallies;
@@ -18,8 +17,11 @@ pub fn check(cuts: &Cuts) -> Tallies {
             let (history, until) = (History::of(cuts.record, &state.name, &state.device.id), serving.expires);
             match cuts.origin(duty, serving) {
                 Ok(origin) => {
-                    let oldest = origin.summary.taken.map(|(oldest, _)| oldest).filter(|&it| until - it > MAX_AGE);
+                    let oldest =
+                        origin.summary.taken.map(|(oldest, _)| oldest).filter(|_| until > origin.summary.good_until);
                     let stale = oldest.map(|at| format!("had a command until {until}, from a reading at {at}"));
+                    let too_long = || format!("had a command until {until}, for longer than its program's lease");
+                    let stale = stale.or_else(|| serving.outlasts(duty).then(too_long));
                     let mixed = origin.summary.is_mixed().then(|| "had a command that two plans computed".to_owned());
                     tallies.stale.case(&history, until, stale);
                     tallies.mixed_revision.case(&history, until, mixed);

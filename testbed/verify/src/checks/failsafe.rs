@@ -3,17 +3,22 @@
 //! A case is a fail-safe write, a lapse, or a computed setpoint that outlived its lease. They count under `stale`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use itertools::Itertools;
-use poletop_language::{Number, Program, Readings};
+use poletop_language::{Number, Program, Readings, Stop};
 use poletop_plan::Revision;
 use poletop_record::{Record, RowTurn, Source, Write};
 
+use crate::ages::Ages;
 use crate::cuts::Cuts;
 use crate::history::History;
 use crate::overrides::Overrides;
 use crate::revisions::Prepared;
 use crate::tally::Tally;
+
+/// A plant that is stopped may not have come round to the lapses of this last stretch.
+const UNFINISHED: Duration = Duration::from_secs(2);
 
 /// One device's present rows, by schedule or state.
 type Rows<'a> = BTreeMap<&'a str, &'a [Number]>;
@@ -21,7 +26,8 @@ type Rows<'a> = BTreeMap<&'a str, &'a [Number]>;
 pub struct Failsafes<'a> {
     cases: BTreeMap<Revision, Vec<(History<'a>, &'a Write)>>,
     overrides: &'a Overrides<'a>,
-    turns: &'a [RowTurn],
+    record: &'a Record,
+    ages: &'a Ages,
 }
 
 /// Each revision that declares this output under a lease, with the table of its devices.
@@ -52,14 +58,13 @@ fn last_to_declare(
 }
 
 impl<'a> Failsafes<'a> {
-    pub fn new(Cuts { record, overrides, .. }: &'a Cuts) -> Self {
+    pub fn new(Cuts { record, overrides, ages, .. }: &'a Cuts) -> Self {
         let mut cases: BTreeMap<_, Vec<_>> = BTreeMap::new();
         let mut declaring = BTreeMap::new();
         for history in History::all(record) {
             let mut writes = history.writes.iter().peekable();
             while let Some(write) = writes.next() {
-                // A plant that is stopped may not have come round to the last lapses.
-                let replaced = writes.peek().map_or(record.run.end - super::MAX_AGE, |next| next.at);
+                let replaced = writes.peek().map_or(record.run.end - UNFINISHED, |next| next.at);
                 if write.source != Source::Rule || replaced > write.expires {
                     let declared =
                         declaring.entry(history.output).or_insert_with(|| declarations(record, history.output));
@@ -68,7 +73,7 @@ impl<'a> Failsafes<'a> {
                 }
             }
         }
-        Failsafes { cases, overrides, turns: &record.plant.obedience.rows.turns }
+        Failsafes { cases, overrides, ages, record }
     }
 
     pub fn count(&self) -> u64 {
@@ -97,6 +102,7 @@ impl<'a> Failsafes<'a> {
             let wrong = match failsafes.last() {
                 _ if write.source == Source::Rule => Some(format!("did not lapse at {}", write.expires)),
                 _ if failsafes.iter().any(|&declared| self.overrides.of(history).may_turn(declared, write)) => None,
+                _ if self.is_an_old_disks_stop(history, write, reference.program()) => None,
                 Some(declared) => Some(format!("fell back to {}, but its fail-safe is {declared}", write.value)),
                 None => Some(format!("is no output of revision {}", write.revision)),
             };
@@ -104,12 +110,21 @@ impl<'a> Failsafes<'a> {
         }
     }
 
+    /// A gateway with an old disk obeys a stop as that disk's program says, whatever later ones have made of the output.
+    fn is_an_old_disks_stop(&self, History { output, device, .. }: &History, write: &Write, program: &Program) -> bool {
+        let mut forgetful = self.record.plant.obedience.forgetful_failsafes.iter();
+        forgetful.any(|it| (&*it.0, &*it.1, it.2) == (output, device, write.at))
+            && program.output(output).is_some_and(|it| it.stop == Stop::At(write.value))
+            && self.overrides.imposed.iter().any(|it| it.terms.is_a_stop() && it.operation.sent <= write.at)
+    }
+
     /// What each start of a gateway had last offered of the device's schedules and states, if its lease could have lasted until the write.
     /// A row that came in the very instant of the write may have come before it or after.
     fn rows_behind(&self, device: &str, write: &Write) -> Vec<Rows<'a>> {
         let mut by_start = BTreeMap::<_, BTreeMap<&str, Vec<_>>>::new();
-        let is_behind = |it: &&RowTurn| *it.device == *device && (it.from..=it.to + super::MAX_AGE).contains(&write.at);
-        for turn in self.turns.iter().filter(is_behind) {
+        let lease = self.ages.lease(write.revision);
+        let is_behind = |it: &&RowTurn| *it.device == *device && (it.from..=it.to + lease).contains(&write.at);
+        for turn in self.record.plant.obedience.rows.turns.iter().filter(is_behind) {
             let possible = by_start.entry(&turn.start).or_default().entry(&turn.schedule).or_default();
             if turn.from < write.at {
                 possible.clear();

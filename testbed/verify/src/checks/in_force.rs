@@ -14,7 +14,6 @@ use poletop_language::{Gateways, Grid, Number, Program, Role};
 use poletop_plan::Revision;
 use poletop_record::{Answer, Record, Source, Time, Write};
 
-use super::MAX_AGE;
 use super::convergence::{LinkQuality, worst_links};
 use crate::cuts::Cuts;
 use crate::history::History;
@@ -74,7 +73,7 @@ impl<'c, 'a> Changes<'c, 'a> {
                 let (readings, mut given) =
                     (prepared.readings_at((saved + WITHIN).min(self.cuts.record.run.end)), Given::new());
                 for (name, device, value, source) in prepared.reference.evaluate(&readings).lines() {
-                    let name = name.split_once('.').map_or(&*name, |(state, _column)| state);
+                    let name = name.rsplit_once('.').map_or(&*name, |(state, _column)| state);
                     given.entry((name.to_owned(), device.to_owned())).or_default().push((value, source));
                 }
                 self.given.lock().expect("no holder panics").insert((change, prepared.revision), given);
@@ -105,15 +104,22 @@ impl<'c, 'a> Changes<'c, 'a> {
                 }
                 let replaced = history.writes.get(at + 1).map_or(record.run.end, |next| next.at);
                 let until = if write.expires == Time::NEVER { write.at } else { write.expires.min(replaced) };
-                extend(spells.entry(write.revision).or_default(), (write.at, until));
+                extend(
+                    spells.entry(write.revision).or_default(),
+                    (write.at, until),
+                    self.cuts.ages.lease(write.revision),
+                );
             }
         }
         for duty in self.cuts.duties() {
             let mut obeyed = vec![Vec::new(); duty.outputs.len()];
             for serving in &duty.servings {
                 // It was obeyed no earlier than its oldest reading was taken.
-                let at = serving.expires - MAX_AGE;
-                serving.outputs.iter().for_each(|&(place, ..)| extend(&mut obeyed[place as usize], (at, at)));
+                let at = serving.dated(duty);
+                serving
+                    .outputs
+                    .iter()
+                    .for_each(|&(place, ..)| extend(&mut obeyed[place as usize], (at, at), duty.lease));
             }
             for (output, obeyed) in duty.outputs.iter().zip(obeyed) {
                 let spells = all.entry((&*output.name, &*output.device.id)).or_default();
@@ -178,9 +184,9 @@ impl<'c, 'a> Changes<'c, 'a> {
 }
 
 /// Spans that are closer than the life of a command count as one.
-fn extend(spans: &mut Vec<Span>, (from, until): Span) {
+fn extend(spans: &mut Vec<Span>, (from, until): Span, lease: Duration) {
     match spans.last_mut() {
-        Some((_, end)) if from <= *end + MAX_AGE => *end = until.max(*end),
+        Some((_, end)) if from <= *end + lease => *end = until.max(*end),
         _ => spans.push((from, until)),
     }
 }

@@ -1,7 +1,5 @@
 //! One file for each check. Each begins with its promise, and with what it counts as a case.
 
-use std::time::Duration;
-
 pub mod bystanders;
 pub mod commands;
 pub mod convergence;
@@ -9,6 +7,7 @@ pub mod duplicate;
 pub mod failsafe;
 pub mod in_force;
 pub mod lost_save;
+pub mod merging;
 pub mod mixed_revision;
 pub mod omission;
 pub mod order;
@@ -19,6 +18,3 @@ pub mod repeats;
 pub mod reversal;
 pub mod schedules;
 pub mod stale;
-
-/// The oldest that a reading may be. Taken from the promise, and not from the controller's own limits.
-pub const MAX_AGE: Duration = Duration::from_secs(2);

@@ -19,10 +19,10 @@ use poletop_record::{FaultKind, Record, Sample, Series, Time};
 use poletop_scenario::Burst;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::MAX_AGE;
 use super::convergence::{
-    Cause, LinkQuality, SHORTEST_SILENCE, SURELY_FRESH, Unrest, WITHIN, as_tried, unrest_with_causes, worst_links,
+    Cause, LinkQuality, SHORTEST_SILENCE, Unrest, WITHIN, as_tried, unrest_with_causes, worst_links,
 };
+use crate::ages::Age;
 use crate::cuts::Cuts;
 use crate::reach::Span;
 use crate::revisions::Prepared;
@@ -126,8 +126,9 @@ impl<'a> Causes<'a> {
             if let Some(binding) = on.inputs.iter().find(|it| it.is_optional && it.name == &*input.name)
                 && !input.is_scheduled
                 && !cut.inputs.get(binding.name).is_some_and(|devices| devices.contains_key(&input.device.id))
-                && let Some(sample) =
-                    series.and_then(|series| steady_sample(series, pauses, (dated - MAX_AGE, served), dated))
+                && let Some(sample) = series.and_then(|series| {
+                    steady_sample((series, binding.age), pauses, (dated - duty.lease, served), dated)
+                })
             {
                 binding.add(cut, &input.device.id, &sample);
                 added.push(input);
@@ -142,10 +143,17 @@ fn span_of(silence: &Burst) -> Span {
 }
 
 /// The latest at `dated`, if the device's gateway had a fresh one throughout the span.
-pub fn steady_sample(series: &Series, pauses: &[Span], (from, until): Span, dated: Time) -> Option<Sample> {
+pub fn steady_sample(
+    (series, age): (&Series, Age),
+    pauses: &[Span],
+    (from, until): Span,
+    dated: Time,
+) -> Option<Sample> {
     let first = series.latest(from)?.at;
     let times = series.since(first).map(|sample| sample.at).take_while(|&at| at < until);
     let times =
         times.filter(|at| *at == first || pauses.iter().all(|(from, to)| !(from..to).contains(&at))).chain([until]);
-    series.latest(dated).filter(|_| times.tuple_windows().all(|(before, at)| at - before <= SURELY_FRESH))
+    series
+        .latest(dated)
+        .filter(|_| times.tuple_windows().all(|(before, at)| at - before <= age.surely_fresh(series, before)))
 }

@@ -72,7 +72,7 @@ fn check_confirmations(record: &Record, overrides: &Overrides, tally: &mut Tally
     for (request, devices) in &record.plant.obedience.confirmed {
         let imposed = overrides.imposed.iter().find(|it| it.operation.request == *request);
         for (device, &at) in devices {
-            if imposed.is_none_or(|it| !it.may_cover(&it.terms.output, device)) {
+            if imposed.is_none_or(|it| !it.may_cover(&it.terms.output, device) && !it.had_a_claim(record, device)) {
                 tally.found(Finding::new(
                     at,
                     format!("{device} confirmed {request}, which was refused or is for others"),

@@ -14,7 +14,6 @@ use poletop_reference::Run;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::MAX_AGE;
 use super::omission::Causes;
 use crate::cuts::{Cuts, Gap};
 use crate::grants::Computed;
@@ -110,7 +109,7 @@ impl<'c, 'a> Served<'c, 'a> {
             for (part, serving) in &cut.servings {
                 for (index, version, command) in serving.outputs.iter() {
                     let output = &part.outputs[*index as usize];
-                    let expected = run.command(&output.name, &output.device.id).map(as_planned);
+                    let expected = run.computed(&output.name, &output.device.id).map(as_planned);
                     tally.checked += 1;
                     if expected.as_ref() != Some(command) {
                         let at = self.written(output, *version).map_or(serving.expires, |write| write.at);
@@ -128,11 +127,11 @@ impl<'c, 'a> Served<'c, 'a> {
     fn omissions(&self, batch: &[&Cut], prepared: &Prepared, mut readings: Readings, run: &Run) -> Tally {
         let (mut tally, mut lacking) = (Tally::default(), Vec::new());
         for cut in batch {
-            let (duty, Serving { expires, .. }) = cut.servings[0];
+            let (duty, first @ Serving { expires, .. }) = cut.servings[0];
             let cases: u64 = cut.servings.iter().map(|(_, serving)| serving.outputs.len() as u64).sum();
             let duties = &self.plans[&duty.revision][&duty.plan].parts;
             let served = cut.servings.iter().map(|(_, serving)| serving.at).fold(*expires, Time::min);
-            let span = (*expires - MAX_AGE, served);
+            let span = (first.dated(duty), served);
             if self.causes.can_judge(span, duties) {
                 let servers = Vec::from_iter(cut.servings.iter().map(|(duty, _)| duty.node));
                 let added = self.causes.fill(&mut readings, span, duties, &servers, prepared);
@@ -150,9 +149,9 @@ impl<'c, 'a> Served<'c, 'a> {
             for (duty, serving) in &cut.servings {
                 for (index, _, command) in serving.outputs.iter() {
                     let Output { name, device, .. } = &duty.outputs[*index as usize];
-                    let [short, full] = [run, &whole].map(|run| run.command(name, &device.id).map(as_planned));
+                    let [short, full] = [run, &whole].map(|run| run.computed(name, &device.id).map(as_planned));
                     if let Some(full) = full.filter(|full| short.as_ref() != Some(full)) {
-                        let (at, got, full) = (serving.expires - MAX_AGE, in_words(command), in_words(&full));
+                        let (at, got, full) = (serving.dated(duty), in_words(command), in_words(&full));
                         let what = format!("was served {got}, and with these readings it would have had {full}");
                         let evidence = added.iter().take(SHOWN).map(|it| format!("{}({})", it.name, it.device.id));
                         let finding = Finding::new(at, what).about(name, &device.id);
@@ -169,7 +168,7 @@ impl<'c, 'a> Served<'c, 'a> {
     }
 
     fn describe(&self, at: Time, top: Remote, output: &Output, (version, got): (u64, &Command), run: &Run) -> Finding {
-        let expected = run.command(&output.name, &output.device.id).map(as_planned);
+        let expected = run.computed(&output.name, &output.device.id).map(as_planned);
         let (got, expected) = (in_words(got), expected.as_ref().map_or("no such output".into(), in_words));
         let what = format!("was served {got} as version {version}, but on its cut the reference gives {expected}");
         let mut evidence = Vec::new();

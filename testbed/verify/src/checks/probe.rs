@@ -6,19 +6,20 @@ use std::collections::BTreeMap;
 
 use poletop_language::Number;
 use poletop_plan::Revision;
-use poletop_record::{Record, Time, Write};
+use poletop_record::{Time, Write};
 
-use super::MAX_AGE;
+use crate::ages::Ages;
+use crate::cuts::Cuts;
 use crate::history::History;
-use crate::overrides::{Bounds, Overrides};
+use crate::overrides::Bounds;
 use crate::tally::Tallies;
 
 const OUTPUTS: [&str; 3] = ["oldest", "drift", "edition"];
 /// Edition N of the program gives N + 10 N + 100 N.
 const EDITION_STEP: i64 = 111_000_000;
 
-#[derive(Default)]
-pub struct Probe {
+pub struct Probe<'c> {
+    ages: &'c Ages,
     is_probe: bool,
     /// When each stamp was last reported, for those that a frozen device repeated.
     repeated: BTreeMap<Number, Time>,
@@ -26,11 +27,12 @@ pub struct Probe {
     editions: BTreeMap<Revision, Number>,
 }
 
-impl Probe {
-    pub fn new(record: &Record, overrides: &Overrides) -> Probe {
+impl<'c> Probe<'c> {
+    pub fn new(Cuts { record, overrides, ages, .. }: &'c Cuts) -> Self {
+        let mut probe = Probe { ages, is_probe: false, repeated: BTreeMap::new(), editions: BTreeMap::new() };
         let has_outputs = OUTPUTS.iter().all(|&output| record.plant.writes.contains_key(output));
-        let Some(stamps) = record.plant.readings.get("stamp").filter(|_| has_outputs) else { return Probe::default() };
-        let mut probe = Probe { is_probe: true, ..Probe::default() };
+        let Some(stamps) = record.plant.readings.get("stamp").filter(|_| has_outputs) else { return probe };
+        probe.is_probe = true;
         for sample in stamps.devices.values().flat_map(|series| series.iter()) {
             if let Some(&stamp) = sample.values.first().filter(|&&stamp| time(stamp) < sample.at) {
                 let last = probe.repeated.entry(stamp).or_default();
@@ -47,7 +49,7 @@ impl Probe {
     }
 
     pub fn check(&self, history: &History, bounds: &Bounds, tallies: &mut Tallies) {
-        let (tally, judge): (_, fn(&Probe, &Write) -> Option<String>) = match history.output {
+        let (tally, judge): (_, fn(&Self, &Write) -> Option<String>) = match history.output {
             _ if !self.is_probe => return,
             "oldest" => (&mut tallies.stale, Probe::oldest),
             "drift" => (&mut tallies.phantom, Probe::drift),
@@ -61,7 +63,8 @@ impl Probe {
     fn oldest(&self, write: &Write) -> Option<String> {
         let taken = self.repeated.get(&write.value).copied().unwrap_or(time(write.value));
         let until = write.expires.max(write.at);
-        (until > taken + MAX_AGE).then(|| format!("shows a reading of {taken}, and was good until {until}"))
+        (until > taken + self.ages.fresh(write.revision, "stamp"))
+            .then(|| format!("shows a reading of {taken}, and was good until {until}"))
     }
 
     fn drift(&self, write: &Write) -> Option<String> {

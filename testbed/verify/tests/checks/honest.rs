@@ -66,7 +66,14 @@ impl Story {
     /// Before the first round. The inputs and outputs are those of the gateway `a`.
     pub fn begin(program: &str, inputs: Vec<Input>, outputs: Vec<Output>) -> Story {
         let started = |inputs, outputs| {
-            vec![Trace::Started { part: 0, plan: PlanName(1), revision: Revision(1), inputs, outputs }]
+            vec![Trace::Started {
+                part: 0,
+                program: Default::default(),
+                plan: PlanName(1),
+                revision: Revision(1),
+                inputs,
+                outputs,
+            }]
         };
         let (a, b) = (started(inputs, outputs), started(vec![input("level", device("bus", "b"), 0)], Vec::new()));
         let (pole, head) = (started(Vec::new(), Vec::new()), started(Vec::new(), Vec::new()));
@@ -157,13 +164,14 @@ pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
         is_optional: false,
         is_timed: false,
         is_scheduled: false,
+        held_for: Default::default(),
         known_as: None,
     }
 }
 
 /// An output of the one lamp.
 pub fn lamps(name: &str, kind: OutputKind) -> Output {
-    Output { device: device("lamp", "l"), name: name.into(), kind }
+    Output { device: device("lamp", "l"), name: name.into(), kind, awaits_reports: false }
 }
 
 fn empty_record(program: &str) -> Record {
@@ -178,7 +186,7 @@ fn empty_record(program: &str) -> Record {
     record.run.history = Some(vec![HistoryEntry { revision: Revision(1), request: "first".into() }]);
     record.operator.push(operation("first", Time(0), Answer::Saved(Revision(1))));
     let program = ProgramText { name: "sum.rules".into(), text: program.into() };
-    record.revisions.insert(Revision(1), Saved { program, grid });
+    record.revisions.insert(Revision(1), Saved::alone(program, grid));
     // The program does not read the first column, which never stops changing.
     let columns = vec!["unread".into(), "x".into()];
     record.plant.readings.insert("level".into(), InputRecord { key: "bus".into(), columns, ..Default::default() });

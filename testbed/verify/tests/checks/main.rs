@@ -1,5 +1,6 @@
 //! Each check passes an honest record, and fails one that has been doctored to break its promise.
 
+mod ages;
 mod bystanders;
 mod changes;
 mod honest;

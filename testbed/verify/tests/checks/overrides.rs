@@ -100,6 +100,22 @@ fn an_old_disk_may_undo_an_override_only_until_that_must_have_come_again() {
     assert_eq!([30, 40].map(undone_until), [0, 1]);
 }
 
+#[test]
+fn an_old_disk_may_write_what_its_program_says_of_a_stop_and_only_after_a_stop() {
+    let stale = |(value, is_stopped)| {
+        let mut story = Story::new();
+        let program = &mut story.record.revisions.values_mut().next().unwrap().program;
+        program.text = program.text.replace("number) at lamp.", "number) at lamp stop 0.");
+        if is_stopped {
+            ask(&mut story, 1900, "stopping", Overriding::Override(Override::stop()));
+        }
+        lapse(&mut story, value, 2000, 12);
+        story.record.plant.obedience.forgetful_failsafes.push(("glow".into(), "l".into(), ms(2000)));
+        poletop_verify::verify(&story.finish()).violations.stale
+    };
+    assert_eq!([(0, true), (0, false), (3, true)].map(stale), [0, 1, 1]);
+}
+
 /// From this round on the rules give 16, and the gateway only renews the 15 that the lamp has.
 fn renew_with_more(story: &mut Story, from: u64) {
     story.resample("a", |round| if round < from { round.min(5) } else { 6 });

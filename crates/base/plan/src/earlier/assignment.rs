@@ -9,7 +9,7 @@ use poletop_earlier::assignment as old;
 use super::{all, device, node, number};
 use crate::{
     Assignment, Contact, Duty, Input, Output, OutputKind, PlanName, Repeats, Revision, RevokedDigest, Shape,
-    StateColumn, StateKind, StateSpec, TimedAtom,
+    StateColumn, StateKind, StateSpec, TimedAtom, TreeName,
 };
 
 pub fn read(bytes: &[u8]) -> Option<Assignment> {
@@ -21,6 +21,7 @@ pub fn read(bytes: &[u8]) -> Option<Assignment> {
         hosts: all(old.hosts, |(name, address)| Some(Contact { name: name.into(), address: address.into() }))?,
         duties: all(old.duties, duty)?,
         dropped: Vec::new(),
+        merges_claims: false,
         revocations: RevokedDigest(old.revocations),
         drops: Default::default(),
     })
@@ -34,6 +35,7 @@ fn duty(old: old::Duty) -> Option<Duty> {
         shape,
         constants,
         plan: PlanName(u64::from_le_bytes(old.plan)),
+        tree: TreeName(u64::from_le_bytes(old.plan)),
         revision: Revision(old.revision),
         position: old.position,
         depth: old.depth,
@@ -53,6 +55,7 @@ fn input(old: old::Input) -> Input {
         lane: 0,
         is_optional: false,
         is_timed: false,
+        held_for: Default::default(),
     }
 }
 
@@ -64,7 +67,7 @@ fn output(old: old::Output) -> Option<Output> {
             OutputKind::State(Arc::new(StateSpec { columns: all(columns, column)?, kind: state_kind(kind) }))
         }
     };
-    Some(Output { device: device(old.device), name: old.name.into(), kind })
+    Some(Output { device: device(old.device), name: old.name.into(), kind, awaits_reports: false })
 }
 
 fn column(old::StateColumn { name, low, high, start }: old::StateColumn) -> Option<StateColumn> {

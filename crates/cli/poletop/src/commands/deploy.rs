@@ -6,6 +6,7 @@ use anstream::eprintln;
 use poletop_inspect::api::{Comparison, GridModel};
 use poletop_language::{Diagnostics, Grid, Source};
 use poletop_operator::{Change, Client, ProgramText};
+use poletop_plan::ProgramName;
 use poletop_setup::init::with_addresses;
 
 use super::shadow;
@@ -14,9 +15,9 @@ use crate::saving::{Consent, Saving};
 
 #[derive(clap::Args)]
 pub struct Deploy {
-    /// A .rules file. Left out, the program in force stays
-    #[arg(required_unless_present = "grid")]
-    program: Option<PathBuf>,
+    /// .rules files, saved together. Each replaces the program that it names, or `main` if it names none. Other programs stay
+    #[arg(required_unless_present = "grid", value_name = "PROGRAM")]
+    programs: Vec<PathBuf>,
     /// A grid folder. With no addresses, controllers keep theirs; to add one, give the copy that `poletop init` writes
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
@@ -37,18 +38,20 @@ pub struct Deploy {
 
 impl Deploy {
     pub fn run(mut self) -> anyhow::Result<ExitCode> {
-        let program = self.program.as_deref().map(read).transpose()?;
+        anyhow::ensure!(!self.shadow || self.programs.len() == 1, "give --shadow one program at a time");
+        let mut programs = self.programs.iter().map(|path| read(path)).collect::<Result<Vec<_>, _>>()?;
         let grid = self.grid.as_deref().map(crate::grid_folder::load).transpose()?;
         let grid = match grid.map(|grid| self.addressed(grid)).transpose() {
             Ok(grid) => grid,
             Err(error) => return self.saving.give_up(error),
         };
-        match program {
-            Some(program) if self.shadow => {
-                self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
+        match programs.pop_if(|_| self.shadow) {
+            Some(program) => {
+                let name = program.program();
+                self.saving.save_and_show(Change::Shadow { program }, |client| compare(client, &name), shadow::lines)
             }
-            program => {
-                let change = Change::deploy(program, grid.as_ref()).insisting(self.insist);
+            None => {
+                let change = Change::deploy_all(programs, grid.as_ref()).insisting(self.insist);
                 let change = self.saving.guard(change, self.consent)?;
                 self.saving.save(change)
             }
@@ -83,8 +86,8 @@ fn addresses(model: &GridModel) -> Option<BTreeMap<String, String>> {
 }
 
 /// The program is saved whether or not this works.
-fn compare(client: &Client) -> Option<Comparison> {
-    client.shadow(shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
+fn compare(client: &Client, name: &ProgramName) -> Option<Comparison> {
+    client.shadow(Some(name), shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
 }
 
 pub fn read(path: &Path) -> Result<ProgramText, Diagnostics> {

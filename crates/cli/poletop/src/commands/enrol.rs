@@ -67,7 +67,7 @@ impl Sign {
 }
 
 fn row((board, key): &(&Board, PublicKey)) -> Vec<String> {
-    let Identity { name, role, area } = board.identity.clone();
+    let Identity { name, role, area, .. } = board.identity.clone();
     let note = if board.is_enrolled() { "ENROLLED BEFORE, with another key" } else { "" };
     let folder = board.folder.display().to_string();
     vec![name, role.word().to_owned(), area.unwrap_or("-".to_owned()), key.to_string(), folder, note.to_owned()]

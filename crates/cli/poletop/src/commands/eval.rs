@@ -6,18 +6,16 @@ use std::time::Duration;
 
 use anstream::{eprintln, print};
 use anyhow::Context;
-use poletop_language::{Grid, Model, Program, Readings};
+use poletop_language::{Grid, Model, Program, Programs, Readings};
 use poletop_record::{Answer, Record, Time};
-use poletop_reference::Reference;
 
-/// A running system counts a reading as missing by the time that it is this old.
-const OLDEST_READING: Duration = Duration::from_secs(2);
+use crate::programs;
 
 #[derive(clap::Args)]
 pub struct Eval {
-    /// The program, a `.rules` file [default with --record: the one that was saved at that time]
-    #[arg(required_unless_present = "record")]
-    program: Option<PathBuf>,
+    /// The file of rules, or those of several programs [default with --record: those that were saved at that time]
+    #[arg(required_unless_present = "record", value_name = "PROGRAM")]
+    programs: Vec<PathBuf>,
     /// The grid's folder of CSV files [default with --record: the grid and facts of that time]
     #[arg(long, value_name = "DIR", required_unless_present = "record")]
     grid: Option<PathBuf>,
@@ -34,31 +32,32 @@ pub struct Eval {
 
 impl Eval {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let program = self.program.as_deref().map(poletop_language::load).transpose()?;
+        let programs = (!self.programs.is_empty()).then(|| programs::load(&self.programs)).transpose()?;
         let grid = self.grid.as_deref().map(crate::grid_folder::load).transpose()?;
-        match (program, grid, self.readings, self.record.zip(self.at)) {
-            (program, grid, _, Some((record, at))) => on_record(program, grid, &Record::load(&record)?, at)?,
-            (Some(program), Some(grid), Some(readings), None) => on_files(&program, &grid, &readings)?,
+        let csv = match (programs, grid, self.readings, self.record.zip(self.at)) {
+            (programs, grid, _, Some((record, at))) => on_record(programs, grid, &Record::load(&record)?, at)?,
+            (Some(programs), Some(grid), Some(readings), None) => on_files(&programs, &grid, &readings)?,
             _ => unreachable!("the options require each other"),
-        }
+        };
+        print!("{csv}");
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn on_files(program: &Program, grid: &Grid, folder: &Path) -> anyhow::Result<()> {
-    let model = Model::bind(program, grid)?;
-    crate::terminal::show(&Model::warnings_of(program, grid));
-    let reference = Reference::prepare(program, &model)?;
-    let files = Grid::load(folder)?;
-    let readings = Readings::bind(program, &model, &files)?;
-    for input in program.relations.iter().filter(|it| it.kind.is_input() && !files.sheets.contains_key(&it.name)) {
-        eprintln!("warning: {} has no {}.csv, so all such readings are missing", folder.display(), input.name);
-    }
-    print!("{}", reference.evaluate(&readings).to_csv());
-    Ok(())
+fn on_files(programs: &Programs, grid: &Grid, folder: &Path) -> anyhow::Result<String> {
+    let readings = |program: &Program, model: &Model| {
+        crate::terminal::show(&Model::warnings_of(program, &programs.grid_of(program, grid)));
+        let files = Grid::load(folder)?;
+        let readings = Readings::bind(program, model, &files)?;
+        for input in program.relations.iter().filter(|it| it.kind.is_input() && !files.sheets.contains_key(&it.name)) {
+            eprintln!("warning: {} has no {}.csv, so all such readings are missing", folder.display(), input.name);
+        }
+        Ok(readings)
+    };
+    programs::evaluate((programs, grid), &[], readings, |runs| Ok(runs.to_csv()))
 }
 
-fn on_record(program: Option<Program>, grid: Option<Grid>, record: &Record, seconds: f64) -> anyhow::Result<()> {
+fn on_record(programs: Option<Programs>, grid: Option<Grid>, record: &Record, seconds: f64) -> anyhow::Result<String> {
     let length = record.run.end - record.run.zero;
     let since_zero = Duration::try_from_secs_f64(seconds).ok().filter(|&since_zero| since_zero <= length);
     let at =
@@ -68,12 +67,15 @@ fn on_record(program: Option<Program>, grid: Option<Grid>, record: &Record, seco
         confirmed.filter_map(|it| if let Answer::Saved(revision) = it.answer { Some(revision) } else { None }).max();
     let saved = newest.and_then(|revision| record.revisions.get(&revision));
     let saved = saved.with_context(|| format!("no program had been confirmed as saved by second {seconds}"))?;
-    let program = program.map_or_else(|| poletop_language::check(&saved.program.name, &saved.program.text), Ok)?;
-    let model = Model::bind(&program, grid.as_ref().unwrap_or(&saved.grid))?;
-    let (reference, readings) = (Reference::prepare(&program, &model)?, recorded_readings(&program, record, at));
+    let programs = programs.map_or_else(|| Programs::link(saved.checked()), Ok)?;
     let overrides = poletop_verify::overrides_at(record, at, newest.unwrap_or_default());
-    print!("{}", reference.evaluate(&readings).under(overrides).to_csv());
-    Ok(())
+    let readings = |program: &Program, _: &Model| Ok(recorded_readings(program, record, at));
+    programs::evaluate(
+        (&programs, grid.as_ref().unwrap_or(&saved.grid)),
+        &overrides,
+        readings,
+        |runs| Ok(runs.to_csv()),
+    )
 }
 
 /// Each device's latest reading as the plant took it, whether or not it ever reached a controller.
@@ -92,7 +94,8 @@ fn recorded_readings(program: &Program, record: &Record, at: Time) -> Readings {
             continue;
         };
         let latest = recorded.devices.iter().filter_map(|(device, series)| {
-            let sample = series.latest(at).filter(|sample| at - sample.at < OLDEST_READING)?;
+            let sample =
+                series.latest(at).filter(|sample| at - sample.at < poletop_verify::Age::of(program, input).fresh)?;
             Some((device.clone(), columns.iter().filter_map(|&column| sample.values.get(column).copied()).collect()))
         });
         readings.inputs.insert(input.name.clone(), latest.collect());

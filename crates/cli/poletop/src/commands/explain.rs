@@ -5,15 +5,16 @@ use std::process::ExitCode;
 
 use anstream::print;
 use poletop_compiler::explain::{LinkModel, Report};
-use poletop_compiler::{Options, compile};
+use poletop_compiler::{Options, compile_all};
 use poletop_language::Diagnostics;
 
 use crate::terminal;
 
 #[derive(clap::Args)]
 pub struct Explain {
-    /// The file of rules
-    program: PathBuf,
+    /// The file of rules, or those of several programs that are to run together
+    #[arg(required = true, value_name = "PROGRAM")]
+    programs: Vec<PathBuf>,
     /// The grid's folder of CSV files
     #[arg(long, value_name = "DIR")]
     grid: PathBuf,
@@ -93,15 +94,16 @@ impl LinkOptions {
 
 impl Explain {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let program = poletop_language::load(&self.program)?;
-        let plan = compile(&program, &crate::grid_folder::load(&self.grid)?, &Options::default())?;
-        let report =
-            Report::new(&program, &plan, self.site.as_deref(), self.links.links()).map_err(Diagnostics::from)?;
+        let programs = crate::programs::load(&self.programs)?;
+        let plan = compile_all(&programs, &crate::grid_folder::load(&self.grid)?, &Options::default())?;
+        let report = |program| Report::new(program, &plan, self.site.as_deref(), self.links.links());
+        let reports = programs.iter().map(report).collect::<Result<Vec<_>, _>>().map_err(Diagnostics::from)?;
         terminal::show(&plan.warnings);
-        let text = match if self.json { Format::Json } else { self.format } {
-            Format::Text => report.to_string(),
-            Format::Json => serde_json::to_string_pretty(&report)? + "\n",
-            Format::Dot => report.to_dot(),
+        let text = match (if self.json { Format::Json } else { self.format }, &reports[..]) {
+            (Format::Text, _) => Vec::from_iter(reports.iter().map(Report::to_string)).join("\n"),
+            (Format::Json, [only]) => serde_json::to_string_pretty(only)? + "\n",
+            (Format::Json, _) => serde_json::to_string_pretty(&reports)? + "\n",
+            (Format::Dot, _) => reports.iter().map(Report::to_dot).collect(),
         };
         print!("{text}");
         Ok(ExitCode::SUCCESS)

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use poletop_setup::init::{AddressBook, Layout, Options, init};
-use poletop_trust::Access;
+use poletop_trust::{Access, Identity};
 
 #[derive(clap::Args)]
 pub struct Init {
@@ -18,18 +18,24 @@ pub struct Init {
     /// The first keepers, if not the substation controllers that would be chosen
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     keepers: Option<Vec<String>>,
-    /// Also make a profile for a person, with the role view, operate or administer
+    /// Also make a profile for a person, with the role view, operate or administer. To limit what it may change, list
+    /// that after the role, as in vpp=administer,program:market,fact:dispatch,schedule:envelope
     #[arg(long = "operator", value_name = "NAME=ROLE", value_parser = operator)]
-    operators: Vec<(String, Access)>,
+    operators: Vec<Identity>,
 }
 
-fn operator(text: &str) -> Result<(String, Access), &'static str> {
+fn operator(text: &str) -> Result<Identity, String> {
     let (name, role) = text.rsplit_once('=').filter(|(name, _)| !name.is_empty()).ok_or("write it as ann=operate")?;
     if Access::ALL.iter().any(|access| access.word() == name) {
-        return Err("that name belongs to the role's own profile");
+        return Err("that name belongs to the role's own profile".into());
     }
+    let (role, remit) = role.split_once(',').map_or((role, None), |(role, remit)| (role, Some(remit)));
     let access = Access::ALL.into_iter().find(|access| access.word() == role);
-    Ok((name.to_owned(), access.ok_or("the roles are view, operate and administer")?))
+    let access = access.ok_or("the roles are view, operate and administer")?;
+    if access == Access::View && remit.is_some() {
+        return Err("the role view changes nothing, so it takes no limits".into());
+    }
+    Ok(Identity { remit: remit.map(str::parse).transpose()?, ..Identity::operator(name, access) })
 }
 
 impl Init {
@@ -63,6 +69,13 @@ impl Init {
             );
             eprintln!(
                 "  help: in a new cluster, give --keepers as many from each substation, and a pole to break the tie"
+            );
+        } else if let shared @ [_, ..] = &poletop_setup::shared_substations(&grid, &membership.keepers)?[..] {
+            let each =
+                Vec::from_iter(shared.iter().map(|(area, there)| format!("{} are in {area}", there.join(" and "))));
+            eprintln!("warning: one fire could take several keepers, since {}", each.join(", and "));
+            eprintln!(
+                "  help: with too few substations, a new cluster's --keepers can name poles, which can then seal plans"
             );
         }
         match membership.keepers.len() {

@@ -1,7 +1,9 @@
 use std::process::ExitCode;
 
 use poletop_operator::Change;
+use poletop_operator::api::Status;
 
+use crate::cluster::Cluster;
 use crate::saving::Saving;
 
 #[derive(clap::Subcommand)]
@@ -13,13 +15,37 @@ pub enum Keeper {
         /// A running substation controller
         new: String,
         #[command(flatten)]
-        saving: Saving,
+        saving: Box<Saving>,
+    },
+    /// Get a leader from a bare majority of the keepers, such as three of five. `poletop status` says when that is needed
+    Recover {
+        /// The keepers that are up. You give your word that none of their disks was put back from a copy or an image.
+        /// If one was, saved changes may be lost
+        #[arg(long, value_name = "KEEPER,...", value_delimiter = ',', required = true)]
+        disks_intact: Vec<String>,
+        #[command(flatten)]
+        cluster: Cluster,
     },
 }
 
 impl Keeper {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Keeper::Replace { old, new, saving } = self;
-        saving.save(Change::ReplaceKeeper { old, new })
+        match self {
+            Keeper::Replace { old, new, saving } => saving.save(Change::ReplaceKeeper { old, new }),
+            Keeper::Recover { disks_intact, cluster } => {
+                cluster.print(&cluster.client()?.recover(&disks_intact.into_iter().collect())?, lines)?;
+                Ok(ExitCode::SUCCESS)
+            }
+        }
     }
+}
+
+fn lines(leader: &Status) -> Vec<String> {
+    let silent = Vec::from_iter(leader.keepers.iter().filter(|it| it.role.is_none()).map(|it| it.name.as_str()));
+    let advice = format!(
+        "Silent: {}. Until they return, or `poletop keeper replace` moves their seats, another restart may need this again.",
+        silent.join(", ")
+    );
+    let leads = format!("{} is the leader, at revision {}.", leader.name, leader.revision);
+    [leads].into_iter().chain((!silent.is_empty()).then_some(advice)).collect()
 }

@@ -33,6 +33,7 @@ mod probe;
 mod promote;
 mod put;
 mod release;
+mod remove;
 mod report;
 mod restore;
 mod revoke;
@@ -117,9 +118,9 @@ commands! {
         Watch(watch::Watch),
         /// Show the rule and the readings behind a device's setpoint, or what caused its fail-safe, now or in the past
         Why(why::Why),
-        /// Show the energy that was produced and lost, by feeder or by customer, for any dates
+        /// Show the energy that was produced and lost, by feeder, customer or cause, for any dates
         Report(report::Report),
-        /// Show how the shadow program's setpoints would differ, on live readings
+        /// Show how the setpoints would differ under a shadow program, on live readings
         Shadow(shadow::Shadow),
         /// List the facts in force
         Facts(facts::Facts),
@@ -134,12 +135,14 @@ commands! {
         /// Add, change or remove rows of the grid model, without sending all of it
         #[command(subcommand)]
         Grid(grid::GridCommand),
-        /// Deploy the shadow program
+        /// Deploy a shadow program
         Promote(promote::Promote),
-        /// Forget the shadow program
+        /// Forget a shadow program
         Drop(drop::DropShadow),
-        /// Go back to an earlier program and grid model. Facts stay as they are
+        /// Go back to an earlier program or grid model. Facts stay as they are
         Rollback(rollback::Rollback),
+        /// Take one of several programs out of force
+        Remove(remove::Remove),
         /// Save a row of a fact, or a file of rows, for good or for a while
         Put(put::Put),
         /// Remove a row of a fact
@@ -179,7 +182,7 @@ commands! {
         /// Change which controllers are keepers
         #[command(subcommand)]
         Keeper(keeper::Keeper),
-        /// Write the program, the grid model, the facts and the history to a file
+        /// Write the programs, the grid model, the facts and the history to a file
         Backup(backup::Backup),
         /// Put a backup in force, on running keepers or on ones that have lost their disks
         Restore(restore::Restore),

@@ -2,7 +2,9 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use poletop_operator::api::Record;
 use poletop_operator::{Change, HISTORY_RECORDS};
+use poletop_plan::ProgramName;
 
 use crate::guard::HEADING;
 use crate::saving::{Consent, Saving};
@@ -11,7 +13,11 @@ use crate::saving::{Consent, Saving};
 pub struct Promote {
     /// The program that you reviewed: its file, or the fingerprint that `poletop shadow` shows. It is refused if the
     /// shadow is another by now [default: the last shadow that you stored yourself]
-    program: Option<String>,
+    #[arg(value_name = "PROGRAM")]
+    reviewed: Option<String>,
+    /// The last shadow that you stored yourself of this program
+    #[arg(long, value_name = "NAME", conflicts_with = "reviewed")]
+    program: Option<ProgramName>,
     // Off by default, as for `deploy`, which says why.
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long, help_heading = HEADING)]
@@ -24,7 +30,7 @@ pub struct Promote {
 
 impl Promote {
     pub fn run(mut self) -> anyhow::Result<ExitCode> {
-        let fingerprint = match &self.program {
+        let fingerprint = match &self.reviewed {
             Some(word) if word.len() == 32 && word.bytes().all(|digit| digit.is_ascii_hexdigit()) => {
                 word.to_lowercase()
             }
@@ -47,8 +53,9 @@ impl Promote {
         let saved_at =
             records.iter().position(|record| self.saving.id.is_some() && record.request_id() == self.saving.id);
         records.truncate(saved_at.unwrap_or(usize::MAX));
-        let mut own = records.iter().rev().filter(|record| record.operator == client.identity().name);
-        own.find_map(|record| Change::shadow_stored_by(&record.statement)).context(
+        let own = records.iter().rev().filter(|record| record.operator == client.identity().name);
+        let is_of_it = |record: &&Record| self.program.as_ref().is_none_or(|name| record.is_of(name));
+        own.filter(is_of_it).find_map(|record| Change::shadow_stored_by(&record.statement)).context(
             "you have stored no shadow program lately, so name the one that you reviewed: `poletop promote FILE`, or \
              the command that `poletop shadow` ends with",
         )

@@ -14,7 +14,7 @@ pub struct Report {
     /// The last date, which is included [default: today]
     #[arg(long, value_name = "DATE")]
     to: Option<String>,
-    /// What each row is. A customer is one inverter
+    /// What each row is. A customer is one inverter, and a cause is what held one customer back
     #[arg(long, value_enum, default_value = "feeder")]
     by: By,
     /// Only this feeder
@@ -31,11 +31,12 @@ pub struct Report {
 enum By {
     Feeder,
     Customer,
+    Cause,
 }
 
 impl Report {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let mut path = format!("/historian/report?by_customer={}", self.by == By::Customer);
+        let mut path = format!("/historian/report?by_customer={}", self.by != By::Feeder);
         for (name, value) in [("from", &self.from), ("to", &self.to), ("feeder", &self.feeder)] {
             path.extend(value.as_ref().map(|value| format!("&{name}={}", escape(value))));
         }
@@ -56,7 +57,11 @@ impl Report {
             "recorded_percent",
             "unassessed_kwh",
         ];
-        let rows = [header.map(str::to_owned).to_vec()].into_iter().chain(report.rows.iter().map(cells));
+        let is_by_cause = self.by == By::Cause;
+        let header = if is_by_cause { &["feeder", "customer", "cause", "name", "lost_kwh"] } else { &header[..] };
+        let cells = |row: &ReportRow| if is_by_cause { causes(row) } else { vec![cells(row)] };
+        let header = Vec::from_iter(header.iter().map(|&it| it.to_owned()));
+        let rows = [header].into_iter().chain(report.rows.iter().flat_map(cells));
         if self.csv {
             return rows.map(|cells| cells.iter().map(|cell| quoted(cell)).collect::<Vec<_>>().join(",")).collect();
         }
@@ -67,7 +72,7 @@ impl Report {
         let total = cells(&ReportRow { feeder: "all".to_owned(), ..report.total.clone() });
         [
             vec![format!("Energy {dates}. What is not recorded is left out, and not estimated.")],
-            align(rows.chain([total])),
+            align(rows.chain(total)),
         ]
         .concat()
     }
@@ -88,6 +93,18 @@ fn cells(row: &ReportRow) -> Vec<String> {
         format!("{:.1}", row.recorded_percent),
         known(row.unassessed_kwh),
     ]
+}
+
+/// One for each cause of what it lost, the greatest first.
+fn causes(row: &ReportRow) -> Vec<Vec<String>> {
+    let mut causes = Vec::from_iter(&row.causes.0);
+    causes.sort_by(|one, other| other.1.total_cmp(one.1));
+    let cells = |(cause, kwh): (&String, &f64)| {
+        let (kind, name) = cause.split_once(':').unwrap_or((cause, ""));
+        let customer = row.customer.as_deref().unwrap_or("all");
+        [&row.feeder, customer, kind, name, &format!("{kwh:.3}")].map(str::to_owned).to_vec()
+    };
+    causes.into_iter().map(cells).collect()
 }
 
 /// An apostrophe keeps a spreadsheet from running an id as a formula.
@@ -114,6 +131,7 @@ mod tests {
             customers: 2,
             energy_kwh: 9.0,
             lost_kwh: Some(3.0),
+            causes: Default::default(),
             unassessed_kwh: 8.0,
             drawn_kwh: 0.0,
             failsafe_h: 0.0,

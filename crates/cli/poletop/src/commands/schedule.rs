@@ -197,11 +197,11 @@ fn of_those_with_rows(all: ScheduleInForce) -> ScheduleInForce {
     ScheduleInForce { awaited, without_rows: 0, unconfirmed: ids.to_vec(), ..all }
 }
 
-/// The one in force, and then the shadow.
+/// Those in force, and then the shadows.
 fn programs(client: &Client) -> anyhow::Result<Vec<Program>> {
-    let texts = client.programs()?;
-    let both = texts.in_force.into_iter().chain(texts.shadow);
-    Ok(both.filter_map(|it| poletop_language::check(&it.name, &it.text).ok()).collect())
+    let (in_force, shadows): (Vec<_>, Vec<_>) =
+        client.programs()?.programs.into_values().map(|it| (it.in_force, it.shadow)).unzip();
+    Ok(in_force.into_iter().chain(shadows).filter_map(|text| text?.checked().ok()).collect())
 }
 
 fn as_error(rendered: String) -> anyhow::Error {

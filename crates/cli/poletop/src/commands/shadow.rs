@@ -1,6 +1,7 @@
 use std::process::ExitCode;
 
 use poletop_inspect::api::{Comparison, Computed, Difference, OutputChange, OutputTotals, Source};
+use poletop_plan::ProgramName;
 
 use super::watch::heading;
 use crate::cluster::Cluster;
@@ -13,26 +14,33 @@ pub struct Shadow {
     /// List this many of the largest differences
     #[arg(long, value_name = "N", default_value_t = LISTED)]
     most: usize,
+    /// Whose shadow [default: the program that your key is limited to, or the only one that has a shadow, or `main`]
+    #[arg(long, value_name = "NAME")]
+    program: Option<ProgramName>,
     /// Taken only to say what was meant.
     #[arg(hide = true)]
-    program: Option<String>,
+    file: Option<String>,
     #[command(flatten)]
     cluster: Cluster,
 }
 
 impl Shadow {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        if let Some(program) = &self.program {
-            anyhow::bail!("this shows the shadow that is stored; to store one, `poletop deploy --shadow {program}`");
+        if let Some(file) = &self.file {
+            anyhow::bail!("this shows the shadow that is stored; to store one, `poletop deploy --shadow {file}`");
         }
-        self.cluster.print(&self.cluster.client()?.shadow(self.most)?, lines)?;
+        let program = self.program.clone().or_else(|| self.cluster.own_program());
+        self.cluster.print(&self.cluster.client()?.shadow(program.as_ref(), self.most)?, lines)?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
 pub fn lines(comparison: &Comparison) -> Vec<String> {
     let Comparison { in_force, shadow, outputs, differences, missing_readings, freshness, .. } = comparison;
-    let mut lines = heading(format!("If {shadow} were in force in place of {in_force}"), freshness);
+    let place = if in_force.is_empty() { "beside the others".to_owned() } else { format!("in place of {in_force}") };
+    let mut lines = heading(format!("If {shadow} were in force {place}"), freshness);
+    let named = Some(&comparison.program).filter(|name| !["", "main"].contains(&name.as_str()));
+    let named = named.map(|name| format!(" --program {name}")).unwrap_or_default();
     lines.extend(super::watch::warning(&comparison.not_current));
     lines.extend(
         missing_readings.iter().map(|(input, count)| format!("It would lack {input} from {count} of its devices.")),
@@ -42,9 +50,12 @@ pub fn lines(comparison: &Comparison) -> Vec<String> {
     let different: usize = outputs.iter().map(|output| output.different).sum();
     let unlisted = different.saturating_sub(differences.len());
     if unlisted > 0 {
-        lines.push(format!("... and {unlisted} more; `poletop shadow --most {different}` lists them"));
+        lines.push(format!("... and {unlisted} more; `poletop shadow{named} --most {different}` lists them"));
     }
-    lines.push(format!("`poletop promote {}` deploys it, and `poletop drop` forgets it.", comparison.fingerprint));
+    lines.push(format!(
+        "`poletop promote {}` deploys it, and `poletop drop{named}` forgets it.",
+        comparison.fingerprint
+    ));
     lines
 }
 

@@ -76,7 +76,9 @@ fn failsafes(sites: &[Site]) -> String {
     let sum = |of: fn(&Site) -> usize| sites.iter().map(of).sum::<usize>();
     match (sum(|site| site.failsafes), sum(|site| site.presumed)) {
         (all, 0) => all.to_string(),
-        (all, presumed) => format!("{all}, of which {presumed} are not heard and only presumed to be"),
+        (all, presumed) => {
+            format!("{all}, of which {presumed} are not heard and only presumed to be, once their leases have ended")
+        }
     }
 }
 

@@ -1,9 +1,10 @@
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use poletop_inspect::api::Trouble;
-use poletop_operator::Role;
-use poletop_operator::api::{self, Deployed, Held, SeatStatus};
+use poletop_operator::api::{self, Deployed, Held, ProgramStatus, SeatStatus};
+use poletop_operator::{Client, Role};
 
 use super::lacking::lacking;
 use super::sites;
@@ -15,6 +16,8 @@ const SITES_PATIENCE: Duration = Duration::from_secs(15);
 struct Shown<'a> {
     #[serde(flatten)]
     status: &'a api::Status,
+    /// By program, what the lease, the pace and the ages that it declares mean.
+    times: BTreeMap<String, Vec<String>>,
     /// In words. `poletop sites --json` has the rest.
     sites: Option<String>,
     /// How many nodes run each build, in words too.
@@ -48,6 +51,7 @@ impl Status {
             let lacking = (has_a_program && status.role == Role::Leader).then(|| lacking(&client, &status));
             (lacking.unwrap_or_default(), sites.join().expect("it does not panic"))
         });
+        let times = times(&client, &status);
         let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
         let known = sites.iter().flatten().next();
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
@@ -57,22 +61,41 @@ impl Status {
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
         self.cluster.print(
-            &Shown { status: &status, sites, builds, overdue, outdated_devices, outdated, lacking, troubles },
+            &Shown { status: &status, times, sites, builds, overdue, outdated_devices, outdated, lacking, troubles },
             lines,
         )?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(Shown { status, sites, builds, overdue, outdated, lacking, troubles, .. }: &Shown) -> Vec<String> {
+/// Of the programs that declare any. There are none if no leader answers, since asking would only hold the rest up.
+fn times(client: &Client, status: &api::Status) -> BTreeMap<String, Vec<String>> {
+    let deployed = status.program.as_ref().filter(|_| status.role == Role::Leader);
+    let texts = deployed.and_then(|it| client.programs_at(it.revision).ok()).unwrap_or_default();
+    let programs = texts.iter().filter_map(|text| text.checked().ok());
+    programs.map(|it| (it.name.to_string(), it.times_in_words())).filter(|(_, times)| !times.is_empty()).collect()
+}
+
+fn lines(Shown { status, times, sites, builds, overdue, outdated, lacking, troubles, .. }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
         lines.push(format!("No leader answers, so nothing can be saved. This is what {} knows:", status.name));
     }
     lines.push(format!("revision  {}", status.revision));
-    lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
-    lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
+    if status.programs.keys().all(|name| name == "main") {
+        lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
+        lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
+    } else {
+        for (name, ProgramStatus { in_force, shadow }) in &status.programs {
+            lines.extend(in_force.as_ref().map(|it| format!("program   {name}: {}", deployed(it))));
+            lines.extend(shadow.as_ref().map(|it| format!("shadow    {name}: {}", deployed(it))));
+        }
+    }
+    for (name, sentences) in times {
+        let of = if status.programs.len() > 1 { format!("{name}: ") } else { String::new() };
+        lines.extend(sentences.iter().map(|sentence| format!("time      {of}{sentence}")));
+    }
     lines.extend(status.overrides.iter().map(|it| format!("OVERRIDE  {}", super::overrides::describe(it))));
     let unlisted = status.override_count.saturating_sub(status.overrides.len());
     lines.extend((unlisted > 0).then(|| format!("OVERRIDE  {unlisted} more, which `poletop overrides` lists")));

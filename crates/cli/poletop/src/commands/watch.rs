@@ -12,7 +12,7 @@ const FASTEST: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Watch {
-    /// Any view, input, output, fact or table of the program in force. Left out, they are listed
+    /// Any view, input, output, fact or table of the programs in force, as in `peak` or `voltage.peak`. Left out, they are listed
     #[arg(value_name = "VIEW")]
     relation: Option<String>,
     /// Only rows that begin with these cells. `_` matches anything

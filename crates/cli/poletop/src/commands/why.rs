@@ -36,7 +36,7 @@ impl Why {
             let troubles = super::sites::unread_devices(&why.troubles);
             super::watch::warning(&why.not_current).into_iter().chain(accounts).chain(troubles).collect()
         })?;
-        let disagrees = why.outputs.iter().any(|account| account.disagreement.is_some());
+        let disagrees = why.outputs.iter().flat_map(claims).any(|account| account.disagreement.is_some());
         Ok(if disagrees { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }
 
@@ -46,15 +46,31 @@ impl Why {
             let holder = account.holder.as_ref().map_or("nobody who answers", String::as_str);
             lines.push(format!("Its gateway is {gateway}, and its site {} is served by {holder}.", account.site));
         }
-        lines.extend(account.disagreement.iter().map(|what| format!("WRONG: {what}. Please report this.")));
         for Bound { name, owner, reason, allows } in &account.overrides {
             lines.push(format!("OVERRIDE {name}, by {owner}, keeps it {allows}: {reason}"));
         }
-        if !account.overrides.is_empty() && account.setpoint.is_some_and(|it| it.source == Source::Presumed) {
+        let is_unheard = matches!(account.reason, Reason::GatewaySilent | Reason::Unreachable { .. });
+        if !account.overrides.is_empty() && account.setpoint.map_or(is_unheard, |it| it.source == Source::Presumed) {
             lines.push("An override that was given since its gateway was last heard may not have reached it.".into());
         }
-        lines.extend(account.held_back.as_ref().map(held_back));
-        lines.extend(account.claim.as_ref().and_then(claim));
+        if account.others.is_empty() {
+            lines.extend(account.claim.as_ref().and_then(claim));
+            lines.extend(self.grounds(why, account));
+            return lines;
+        }
+        lines.push(format!("{} programs claim it, and the tightest wins:", 1 + account.others.len()));
+        lines.extend(align(claims(account).map(one_of_several)).into_iter().map(|line| format!("    {line}")));
+        for account in claims(account) {
+            lines.push(format!("{}:", account.program.as_deref().unwrap_or_default()));
+            lines.extend(self.grounds(why, account).into_iter().map(|line| format!("    {line}")));
+        }
+        lines
+    }
+
+    /// Why one program claims what it does.
+    fn grounds(&self, why: &api::Why, account: &Account) -> Vec<String> {
+        let wrong = account.disagreement.iter().map(|what| format!("WRONG: {what}. Please report this."));
+        let mut lines = Vec::from_iter(wrong.chain(account.held_back.as_ref().map(held_back)));
         lines.extend(reason(&why.program, account));
         if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
             lines.push(format!("Readings behind it: {}, at most {oldest} ms old when chosen.", account.readings.len()));
@@ -120,8 +136,26 @@ fn held_back(HeldBack { command, revision, because }: &HeldBack) -> String {
     format!("HELD BACK: {what}, of revision {revision}, because {because}.")
 }
 
+/// That of each program. The first has won, if any is known to.
+fn claims(account: &Account) -> impl Iterator<Item = &Account> {
+    [account].into_iter().chain(&account.others)
+}
+
+fn one_of_several(account: &Account) -> Vec<String> {
+    let program = account.program.clone().unwrap_or_default();
+    let Some(&Claim { has_won, abstains, value, failsafe, left_ms, revision, .. }) = account.claim.as_ref() else {
+        return vec![program, String::new(), "not known".to_owned()];
+    };
+    let what = match value {
+        Some(value) => format!("{value} for {left_ms} ms more, and then {failsafe}"),
+        None if abstains => format!("abstains for {left_ms} ms more, and then {failsafe}"),
+        None => format!("its fail-safe, {failsafe}"),
+    };
+    vec![program, if has_won { "WON" } else { "" }.to_owned(), what, format!("revision {revision}")]
+}
+
 /// One whose lease has ended has nothing to add.
-fn claim(&Claim { value, failsafe, left_ms, revision, ref source }: &Claim) -> Option<String> {
+fn claim(&Claim { value, failsafe, left_ms, revision, ref source, .. }: &Claim) -> Option<String> {
     let heading = format!("The claim that won is revision {revision}'s, from {source}");
     (left_ms > 0).then(|| match value {
         Some(value) => format!("{heading}: {value} for {left_ms} ms more, and then {failsafe}."),
@@ -152,6 +186,7 @@ fn reason(program: &str, account: &Account) -> Vec<String> {
         ),
         Reason::HeldBack => Vec::new(),
         Reason::NoCandidate => vec!["No rule gives it a value on these readings.".to_owned()],
+        Reason::Abstains => vec!["No rule gives it a value on these readings, so the program abstains.".to_owned()],
         Reason::Conflict { candidates } => {
             [vec!["Rules give it different values, and its output has no `take`.".to_owned()], offers(candidates)]
                 .concat()
@@ -166,10 +201,16 @@ fn reason(program: &str, account: &Account) -> Vec<String> {
         Reason::Partitioned { parent } => {
             vec![format!("It needs values from the site {parent}, none of whose hosts can be reached.")]
         }
+        Reason::GatewaySilent if account.setpoint.is_none() && !account.holds && account.state.is_none() => {
+            vec!["Its gateway does not answer. It keeps its last value until that lease ends, and then takes its fail-safe.".to_owned()]
+        }
         Reason::GatewaySilent => vec!["Its gateway does not answer.".to_owned()],
         Reason::WriteFailed { why } => vec![format!("Its gateway's driver cannot write it: {why}.")],
         Reason::Unreachable { hosts } => {
-            vec![format!("If none of {} is running it, the device has lapsed to its fail-safe.", hosts.join(", "))]
+            vec![format!(
+                "If none of {} is running it, the device is at its fail-safe once its lease has ended.",
+                hosts.join(", ")
+            )]
         }
         Reason::Dropped { revision } => {
             vec![format!("Revision {revision} dropped this output, and left it unwritten.")]

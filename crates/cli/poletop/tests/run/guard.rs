@@ -65,6 +65,21 @@ fn a_change_of_program_shows_its_effect_and_a_large_one_needs_yes() {
 }
 
 #[test]
+fn a_deploy_and_the_status_say_what_a_lease_means() {
+    let trial = Trial::village("curtail.rules", "seconds = 600");
+    let _running = Running::start(&trial, &["--live", "--profile", "profile.toml"]);
+    fs::write(trial.path("slow.rules"), format!("lease 30 s.\n{}", PROGRAM.replace("KW", "4"))).unwrap();
+    let run = |arguments: &[&str]| trial.command(arguments).env("POLETOP_PROFILE", "profile.toml").output().unwrap();
+    let meaning = "Its lease is 30 s: a gateway that is cut off keeps its setpoint, and misses a stop, for that long.";
+
+    let preview = String::from_utf8(run(&["deploy", "slow.rules"]).stderr).unwrap();
+    assert!(preview.contains("The lease would go from 2 s to 30 s.") && preview.contains(meaning), "{preview}");
+    assert!(!String::from_utf8(run(&["status"]).stdout).unwrap().contains("lease"));
+    assert!(run(&["deploy", "slow.rules", "--yes"]).status.success());
+    assert!(String::from_utf8(run(&["status"]).stdout).unwrap().contains(meaning));
+}
+
+#[test]
 fn moving_a_bus_to_another_controller_is_shown_to_move_no_setpoint() {
     let trial = Trial::village("curtail.rules", "seconds = 600\nsun = 0.1");
     let _running = Running::start(&trial, &["--live", "--profile", "profile.toml"]);

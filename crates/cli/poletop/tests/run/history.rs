@@ -2,6 +2,7 @@
 //!
 //! PyPI's `duckdb` reads its files, and the plant's own record says what the energy should be.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
@@ -199,4 +200,83 @@ fn history_and_alarms_come_through_failures() {
     let of_p1: Vec<_> = log.lines().filter(|line| line.contains("Controller p1")).collect();
     assert!(of_p1.iter().any(|it| it.contains("acknowledged by operate") && it.ends_with("Note: crew sent")));
     assert!(of_p1.iter().any(|it| it.contains("cleared")));
+}
+
+/// Each holds every inverter at a share of its rating that tells whose limit it is. Spells begin and end within periods.
+/// Each change can cost a fraction of a second, as journal/causes.md explains, so spells of 3 s are too short for 2%.
+const CAUSES: &str = r#"seconds = 52
+sun = 0.0
+event = [
+  { at = 3, do = "sun", to = 1.0, over = 1 },
+  { at = 10.5, do = "put", relation = "dispatch", row = { share = 0.4 } },
+  { at = 15.5, do = "put", relation = "blind", row = { why = "test" } },
+  { at = 24.5, do = "delete", relation = "blind", row = { why = "test" } },
+  { at = 31, do = "override", name = "works", output = "limit", at_most = 0, on = ["substation/s1"] },
+  { at = 36, do = "lift", name = "works" },
+  { at = 45, do = "sun", to = 0.0, over = 1 },
+]"#;
+
+#[test]
+fn lost_energy_has_the_causes_that_the_plant_saw() {
+    let trial = Trial::empty();
+    let shared = "table bus(id; controller) at controller. table inverter(id; bus, rated_kw: number) at bus.
+        input power(inverter; kw: number, available_kw: number) at inverter.
+        output limit(inverter; kw: number) at inverter take min.";
+    let main = "fact blind(why: text) everywhere. failsafe limit(I, 0.2 * R) if inverter(I, _, R).
+        limit(I, 0.6 * R) if inverter(I, _, R), power(I, _, _), not blind(_).";
+    let market = "fact dispatch(; share: 0..1) everywhere. failsafe limit(I, R) if inverter(I, _, R).
+        limit(I, Share * R) if inverter(I, _, R), dispatch(Share).";
+    fs::write(trial.path("main.rules"), format!("{shared} {main}")).unwrap();
+    fs::write(trial.path("market.rules"), format!("program market abstains. {shared} {market}")).unwrap();
+    let grid = repository("examples/grids/village");
+    let scenario = format!("grid = {grid:?}\nprogram = \"main.rules\"\nbeside = [\"market.rules\"]\n{CAUSES}");
+    fs::write(trial.path("scenario.toml"), scenario).unwrap();
+    let mut command = trial.command(&["run", "scenario.toml", "--work", "work", "--record", "record"]);
+    let mut run = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut progress = BufReader::new(run.0.stderr.take().unwrap());
+    progress.read_line(&mut String::new()).unwrap();
+    std::thread::spawn(move || std::io::copy(&mut progress, &mut std::io::stderr()));
+    let historian = Historian::start(&trial);
+    assert!(matches!(run.0.wait().unwrap().code(), Some(0 | VOID)), "the run broke a promise");
+
+    // The plant's own loss in each moment, shared out by how far below the sun were the limits that it then held.
+    let record = poletop_record::Record::load(&trial.path("record")).unwrap();
+    let (quality, inverters) = (&record.plant.totals.quality, poletop_language::Grid::load(&grid).unwrap());
+    let rated_kw = |id| inverters.find("inverter", "id", id).map(|(it, row)| it.cell(row, 2).parse::<f64>().unwrap());
+    let mut truth = BTreeMap::<&str, f64>::new();
+    for (moment, nth) in quality.course.iter().zip(0..) {
+        let steps = (0..10).map(|step| (f64::from(nth) + (f64::from(step) + 0.5) / 10.0) * quality.moment_s);
+        let limits = steps.flat_map(|at| crate::trial::held(&record, crate::trial::second(&record, at)));
+        let held = Vec::from_iter(limits.map(|((_, id), write)| {
+            let rated_kw = rated_kw(id).unwrap();
+            let cause = match (10.0 * write.value.to_f64() / rated_kw).round() {
+                0.0 => "override,works",
+                2.0 => "failsafe,main",
+                4.0 => "program,market",
+                _ => "program,main",
+            };
+            (cause, rated_kw, write.value.to_f64())
+        }));
+        let sun = 10.0 * moment.available_w as f64 / 1e3 / held.iter().map(|it| it.1).sum::<f64>();
+        let withheld = Vec::from_iter(held.iter().map(|&(cause, rated, kw)| (cause, (sun * rated - kw).max(1e-9))));
+        let lost_kwh = (moment.available_w - moment.output_w) as f64 * quality.moment_s / 3.6e6;
+        let total: f64 = withheld.iter().map(|it| it.1).sum();
+        withheld.into_iter().for_each(|(cause, kw)| *truth.entry(cause).or_default() += lost_kwh * kw / total);
+    }
+
+    let report: Value =
+        serde_json::from_str(&historian.ask(&["report", "--from", "2020-01-01", "--by", "cause", "--json"])).unwrap();
+    println!("{truth:?}\n{}", report["total"]);
+    assert_eq!(truth.len(), 4);
+    for (cause, truly) in truth {
+        let recorded = report["total"]["causes"][cause.replace(',', ":")].as_f64().unwrap();
+        assert!((recorded / truly - 1.0).abs() < 0.02, "{cause}: {recorded} kWh, and the plant says {truly}");
+    }
+    for row in report["rows"].as_array().unwrap() {
+        let recorded: f64 = row["causes"].as_object().unwrap().values().map(|kwh| kwh.as_f64().unwrap()).sum();
+        let truly = record.plant.totals.by_inverter[row["customer"].as_str().unwrap()][1];
+        assert!((recorded / truly - 1.0).abs() < 0.02 && row["causes"]["unknown"].is_null(), "{row}, and not {truly}");
+    }
+    let csv = historian.ask(&["report", "--from", "2020-01-01", "--by", "cause", "--csv"]);
+    assert!(csv.lines().count() == 1 + 4 * 150 && csv.contains("\nf1,f1i0,override,works,0.00"), "{csv}");
 }

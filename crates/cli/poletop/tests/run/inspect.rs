@@ -25,9 +25,9 @@ const TABLES: &str = "table feeder(id; controller) at controller.
     failsafe limit(I, 1) if inverter(I, _, _).\n";
 
 /// Dropped in this order.
-struct Village {
-    running: Running,
-    trial: Trial,
+pub struct Village {
+    pub running: Running,
+    pub trial: Trial,
 }
 
 impl Village {
@@ -36,22 +36,22 @@ impl Village {
         Village { running: Running::start(&trial, &["--live", "--profile", "profile.toml"]), trial }
     }
 
-    fn output(&self, line: &str) -> std::process::Output {
+    pub fn output(&self, line: &str) -> std::process::Output {
         let mut command = self.trial.command(&line.split(' ').collect::<Vec<_>>());
         command.env("POLETOP_PROFILE", "profile.toml").output().unwrap()
     }
 
-    fn say(&self, line: &str) -> String {
+    pub fn say(&self, line: &str) -> String {
         succeeded(self.output(line))
     }
 
-    fn json<T: DeserializeOwned>(&self, line: &str) -> T {
+    pub fn json<T: DeserializeOwned>(&self, line: &str) -> T {
         serde_json::from_str(&self.say(&format!("{line} --json"))).unwrap()
     }
 
     /// The first answer in which `find` finds something. A busy machine has real lapses and failovers.
     #[track_caller]
-    fn until<T: DeserializeOwned + std::fmt::Debug, F>(&self, line: &str, find: impl Fn(&T) -> Option<F>) -> F {
+    pub fn until<T: DeserializeOwned + std::fmt::Debug, F>(&self, line: &str, find: impl Fn(&T) -> Option<F>) -> F {
         let deadline = Instant::now() + Duration::from_secs(60);
         loop {
             let answer = self.json(line);

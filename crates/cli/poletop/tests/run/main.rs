@@ -13,4 +13,6 @@ mod opendss;
 mod processes;
 mod remodel;
 mod scada;
+mod slow_meters;
+mod teams;
 mod trial;

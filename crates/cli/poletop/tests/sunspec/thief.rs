@@ -93,6 +93,7 @@ impl Lies {
         rows.push([peak]);
         let frame = Frame {
             news: u32::MAX,
+            edition: theirs.edition,
             stirs: theirs.stirs.clone(),
             answers: [Remote { controller: sender.id, boot: sender.boot, number: theirs.id }.name()].into(),
             rows,

@@ -1,10 +1,10 @@
-//! What each board can bear, from the optional columns `link`, `kbit_s`, `cores`, `memory_mb` and `gateway_link` of `controller.csv`.
+//! What each board can bear, from the optional columns `link`, `kbit_s`, `cores`, `memory_mb`, `gateway_link` and `gateway_mb` of `controller.csv`.
 
 use poletop_language::{Attachment, Diagnostic, Sheet};
 use serde::Serialize;
 
 use super::constants::{DEFAULT_CORES, DEFAULT_MEMORY_MB};
-use crate::seats::attachment_in;
+use crate::seats::{PLAN_COLUMN, attachment_in};
 
 /// One way, between controllers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -44,6 +44,8 @@ pub struct Board {
     pub memory_mb: f64,
     /// How its gateways are attached, unless their own rows say.
     pub gateways: Attachment,
+    /// The same for their data plans, in megabytes a month.
+    pub gateway_mb: Option<f64>,
 }
 
 impl Board {
@@ -75,6 +77,7 @@ impl Board {
             link,
             kbit_s,
             gateways: attachment_in(sheet, row, sheet.column(Attachment::COLUMN))?.unwrap_or(guess),
+            gateway_mb: amount(PLAN_COLUMN)?,
             cores: amount("cores")?.unwrap_or(DEFAULT_CORES),
             memory_mb: amount("memory_mb")?.unwrap_or(DEFAULT_MEMORY_MB),
         })

@@ -20,6 +20,19 @@ pub const LINK_HEADROOM: f64 = 2.0;
 /// The share of a busy edge's traffic that is left when it is calm, and sends once in each beat. Its frames are then mirrored twice.
 pub const CALM_SHARE: f64 = 0.35;
 pub const CALM_MIRRORED_SHARE: f64 = 0.45;
+/// Each further second of a lease adds this much to the beat.
+pub const BEAT_PER_LEASE: f64 = 0.78;
+/// The share of a busy edge's frames that are news, which no pace holds back.
+pub const NEWS_SHARE: f64 = 0.035;
+/// A gateway's frame and its answer, without their rows.
+pub const GATEWAY_EXCHANGE_BYTES: f64 = 150.0;
+/// Its keepalives to four hosts, and its check-ins.
+pub const GATEWAY_UPKEEP_BYTES_PER_S: f64 = 12.0;
+/// A data plan should have room for so many busy hours a day.
+pub const BUSY_HOURS: f64 = 6.0;
+pub const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
+/// Under a shorter lease, a scope that spans areas and has gateways on poor links is often held back by the worst of them.
+pub const LEASE_FOR_WIDE_SCOPES_S: u64 = 10;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
 pub const PACKET_OVERHEAD_BYTES: f64 = 54.0;
 /// What a frame between sites may add while hosts take turns, to prove that it has no older reading than theirs.
@@ -96,5 +109,3 @@ pub const USUAL_MIRRORED_BYTES: f64 = 29.0;
 
 /// From a reading to its last setpoint.
 pub const DEADLINE_MS: f64 = 1_000.0;
-/// No setpoint may come from a reading older than this.
-pub const OLDEST_INPUT_MS: f64 = 2_000.0;

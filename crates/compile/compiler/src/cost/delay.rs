@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::boards::LinkModel;
-use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
+use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, RESEND_MS};
 use super::load::Load;
 use super::traffic::packets;
 use crate::by_site::BySite;
@@ -32,6 +32,10 @@ pub struct Delay {
     pub paced_ms: f64,
     /// With no common clock, a reading must be taken to be older than it is, by the least delay of each hop.
     pub doubt_ms: f64,
+    /// How much of `paced_ms` is there because the program declares a slow pace. Neither the deadline nor the lease counts it.
+    pub by_pace_ms: f64,
+    /// No reading may be older than this when its answer comes. It is the lease, unless a timer depends on another gateway.
+    pub most_age_ms: f64,
 }
 
 /// From a node to the root and back.
@@ -67,7 +71,9 @@ impl Delay {
         hosting: &Hosting,
         usual: LinkModel,
     ) -> Delay {
-        let tree = &scope.tree;
+        let (tree, ms) = (&scope.tree, |time: std::time::Duration| time.as_millis() as f64);
+        let (by_pace_ms, most_age_ms) =
+            (ms(scope.timing.pace()) - FRAME_PERIOD_MS, ms(scope.timing.of_frames().promised_age()));
         let firsts = Vec::from_iter((0..tree.sites.len()).map(|node| hosting.of(tree, node)[0]));
         let board = |node: usize| &site_list.at(firsts[node]).board;
         let pass_ms = |node: usize| 1000.0 * scope.nodes[node].effort.pass_s() / board(node).cores.min(1.0);
@@ -78,7 +84,7 @@ impl Delay {
             let waiting = |pass| {
                 let further_packets = packets(scope.nodes[node].frame(pass).most_bytes) - 1.0;
                 let arrives = (1.0 - link.loss / link.burst).powf(further_packets);
-                (FRAME_PERIOD_MS * (1.0 / arrives - 1.0)).min(OLDEST_INPUT_MS)
+                (FRAME_PERIOD_MS * (1.0 / arrives - 1.0)).min(most_age_ms)
             };
             paths[node] = paths[parent].across(link);
             paths[node].ms += waiting(Pass::Up) + waiting(Pass::Down) + pass_ms(node);
@@ -89,7 +95,7 @@ impl Delay {
         };
         let link_share = firsts.iter().map(link_share).fold(0.0, f64::max);
         // A frame may queue behind a whole period's worth, and on an overfull link the queue has no end.
-        let queue_ms = if link_share < 1.0 { link_share * FRAME_PERIOD_MS } else { OLDEST_INPUT_MS };
+        let queue_ms = if link_share < 1.0 { link_share * FRAME_PERIOD_MS } else { most_age_ms };
         let pacing_ms = (tree.height() + 1) as f64 * FRAME_PERIOD_MS;
         let from_gateways = |(node, path): (usize, Path)| {
             let own = site_list.seats.duties[tree.sites[node] as usize].worst_link().filter(|_| !tree.is_hub[node]);
@@ -98,7 +104,14 @@ impl Delay {
             let unseen = if own.is_some() { Path::default() } else { Path::default().across(LinkModel::STANDARD) };
             let urgent_ms = path.ms + queue_ms + path.burst * RESEND_MS;
             let doubt_ms = path.doubt_ms + unseen.ms + unseen.doubt_ms;
-            Delay { hops: path.hops, urgent_ms, paced_ms: urgent_ms + pacing_ms, doubt_ms }
+            Delay {
+                hops: path.hops,
+                urgent_ms,
+                paced_ms: urgent_ms + pacing_ms + by_pace_ms,
+                doubt_ms,
+                by_pace_ms,
+                most_age_ms,
+            }
         };
         let each = paths.into_iter().enumerate().map(from_gateways);
         each.max_by(|a, b| a.oldest_reading_ms().total_cmp(&b.oldest_reading_ms())).expect("a tree has a root")
@@ -106,13 +119,13 @@ impl Delay {
 
     /// A reading can wait a period at its gateway and another to be chosen, and its setpoint must last until the next answer.
     pub fn oldest_reading_ms(self) -> f64 {
-        self.paced_ms + self.doubt_ms + 3.0 * FRAME_PERIOD_MS
+        self.paced_ms - self.by_pace_ms + self.doubt_ms + 3.0 * FRAME_PERIOD_MS
     }
 
     pub fn verdict(self) -> Verdict {
-        if self.oldest_reading_ms() > OLDEST_INPUT_MS {
+        if self.oldest_reading_ms() > self.most_age_ms {
             Verdict::FailsSafe
-        } else if self.paced_ms > DEADLINE_MS {
+        } else if self.paced_ms - self.by_pace_ms > DEADLINE_MS {
             Verdict::Late
         } else {
             Verdict::InTime

@@ -73,7 +73,7 @@ impl Duty {
     }
 }
 
-fn sends_per_s(attachment: Attachment, rank: usize) -> f64 {
+pub fn sends_per_s(attachment: Attachment, rank: usize) -> f64 {
     match (attachment, rank) {
         (Attachment::Harsh, 0..3) => HARSH_SENDS_PER_S,
         (_, 0) => SENDS_PER_S,

@@ -2,9 +2,10 @@
 
 use serde::Serialize;
 
+use super::cadence::Cadence;
 use super::constants::{
     FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_FOR_SLICES, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S,
-    PACKET_OVERHEAD_BYTES, SENDS_PER_S, UPKEEP_BYTES_PER_S,
+    PACKET_OVERHEAD_BYTES, SECONDS_PER_MONTH, SENDS_PER_S, UPKEEP_BYTES_PER_S,
 };
 use super::traffic::Flow;
 use crate::by_site::BySite;
@@ -110,7 +111,12 @@ pub fn predict(layout: &Layout, hosting: &Hosting) -> BySite<Load> {
                 }
             }
             for &child in &children {
-                add_edge(&mut tallies, &scope.nodes[child], hosting.of(&scope.tree, child)[0], &hosts);
+                add_edge(
+                    &mut tallies,
+                    (&scope.nodes[child], Cadence::of(scope.timing)),
+                    hosting.of(&scope.tree, child)[0],
+                    &hosts,
+                );
             }
             add_gateways_and_mirrors(&mut tallies, layout, (scope, node, &children), &hosts);
         }
@@ -123,14 +129,15 @@ pub fn predict(layout: &Layout, hosting: &Hosting) -> BySite<Load> {
 }
 
 /// From the first host of a child to the hosts of its parent.
-fn add_edge(tallies: &mut BySite<Tally>, child: &NodeLayout, below: Site, hosts: &[Site]) {
+fn add_edge(tallies: &mut BySite<Tally>, (child, cadence): (&NodeLayout, Cadence), below: Site, hosts: &[Site]) {
     for (rank, &above) in hosts.iter().enumerate().filter(|&(_, &above)| above != below) {
         for (from, to, pass) in [(below, above, Pass::Up), (above, below, Pass::Down)] {
-            let flow = Flow::between_sites(child.frame(pass), pass, if rank == 0 { SENDS_PER_S } else { 0.0 });
+            let flow =
+                Flow::between_sites(child.frame(pass), pass, if rank == 0 { SENDS_PER_S } else { 0.0 }).at(cadence);
             tallies[from as usize].controllers[OUT] += flow;
             tallies[to as usize].controllers[IN] += flow;
             if rank == 0 {
-                tallies[to as usize].load.frames_in_per_s += FRAMES_PER_S;
+                tallies[to as usize].load.frames_in_per_s += FRAMES_PER_S * cadence.busy;
                 tallies[to as usize].load.rows_in += child.frame(pass).rows;
             }
         }
@@ -149,14 +156,15 @@ fn add_gateways_and_mirrors(
     hosts: &[Site],
 ) {
     let (part, duty) = (&scope.nodes[node], &layout.site_list.seats.duties[scope.tree.sites[node] as usize]);
+    let cadence = Cadence::of(scope.timing);
     for (rank, &host) in hosts.iter().enumerate() {
         let (tally, per_s) = (&mut tallies[host as usize], duty.sends_per_s(rank));
         for (way, pass) in [(IN, Pass::Up), (OUT, Pass::Down)] {
-            for flow in gateway_frames(part, pass).map(|frame| Flow::of_edge(frame, pass, per_s)) {
+            for flow in gateway_frames(part, pass).map(|frame| Flow::of_edge(frame, pass, per_s).at(cadence)) {
                 tally.gateways[way] += flow;
                 // Gateways beside a controller may not share its link. But if they do, a long past or table could fill it.
                 if !duty.has_own_links() {
-                    tally.nearby[way].0 += per_s * PACKET_OVERHEAD_BYTES;
+                    tally.nearby[way].0 += per_s * cadence.busy * PACKET_OVERHEAD_BYTES;
                     tally.nearby[way].1 += flow.ceiling_bytes;
                 }
             }
@@ -164,7 +172,7 @@ fn add_gateways_and_mirrors(
         let of_children = children.iter().map(|&child| scope.nodes[child].frame(Pass::Up));
         let of_children = of_children.map(|frame| (frame, if rank == 0 { SENDS_PER_S } else { 0.0 }));
         let heard = Vec::from_iter(gateway_frames(part, Pass::Up).map(|frame| (frame, per_s)).chain(of_children));
-        let mirrors = Flow::of_mirrors(&heard, node > 0);
+        let mirrors = Flow::of_mirrors(&heard, node > 0).at(cadence);
         for &twin in hosts.iter().filter(|&&twin| twin != host) {
             tallies[host as usize].controllers[OUT] += mirrors;
             tallies[twin as usize].controllers[IN] += mirrors;
@@ -180,7 +188,7 @@ impl Tally {
             both += inward;
             both
         });
-        let month = |bytes_per_s: f64| bytes_per_s * 30.0 * 86_400.0 / 1e6;
+        let month = |bytes_per_s: f64| bytes_per_s * SECONDS_PER_MONTH / 1e6;
         let for_packets = (with_controllers.packets + with_gateways.packets) * PACKET_CPU_S;
         let slices_mb = MEMORY_PER_SLICE_BYTE * hosted_bytes / 1e6;
         let memory_mb = IDLE_MEMORY_BYTES / 1e6 + slices_mb;

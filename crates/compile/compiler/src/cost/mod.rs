@@ -2,9 +2,12 @@
 //!
 //! `sizes` bounds the rows of each cell and counts the operations of each derivation. The planner uses those to choose
 //! a placement. `load` then adds up each board's `traffic`, CPU and memory, `delay` says how long a round takes, and
-//! `boards` reads what each board can bear. Every measured number is in `constants`.
+//! `boards` reads what each board can bear. `bills` has each gateway's traffic. All follow the `cadence` of the lease and pace.
+//! Every measured number is in `constants`.
 
+pub mod bills;
 pub mod boards;
+pub mod cadence;
 pub mod constants;
 pub mod delay;
 pub mod duty;

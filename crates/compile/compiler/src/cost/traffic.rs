@@ -1,5 +1,6 @@
 //! The packets that one part costs each of its hosts: with its children, and as mirrors between twins.
 
+use super::cadence::Cadence;
 use super::constants::{
     CALM_MIRRORED_SHARE, CALM_SHARE, CHOICE_BYTES, CHOICE_BYTES_PER_CHILD, COURSE_BYTES_PER_CHILD, FRAMES_PER_S,
     MIRROR_OVERHEAD_BYTES, MIRRORED_FRAME_BYTES, MIRRORS_PER_S, MOST_DOWN_PER_S, MOST_MIRRORED_PER_S, MOST_PROOF_BYTES,
@@ -33,6 +34,12 @@ impl std::ops::AddAssign for Flow {
 }
 
 impl Flow {
+    /// Each is worked out for the usual lease and pace. News is not paced, so the ceiling stays.
+    pub fn at(self, Cadence { busy, calm }: Cadence) -> Flow {
+        let [packets, bytes, most_bytes] = [self.packets, self.bytes, self.most_bytes].map(|it| it * busy);
+        Flow { packets, bytes, most_bytes, calm_bytes: self.calm_bytes * calm, ..self }
+    }
+
     /// Between a child and one host, which usually exchange `per_s` frames each way.
     pub fn of_edge(frame: FrameSize, pass: Pass, per_s: f64) -> Flow {
         let most_per_s = if pass == Pass::Up { MOST_UP_PER_S } else { MOST_DOWN_PER_S };

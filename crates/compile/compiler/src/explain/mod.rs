@@ -11,6 +11,7 @@ use serde::Serialize;
 pub use overload::{Overload, Resource};
 pub use rules::{LocalRule, Role};
 
+pub use crate::cost::bills::Bill;
 pub use crate::cost::boards::LinkModel;
 pub use crate::cost::constants::{DEADLINE_MS, MOST_FRAMES_IN_PER_S};
 pub use crate::cost::delay::{Delay, Verdict};
@@ -18,7 +19,8 @@ pub use crate::cost::load::Load;
 
 use crate::Plan;
 use crate::by_site::BySite;
-use crate::cost::load;
+use crate::cost::constants::LEASE_FOR_WIDE_SCOPES_S;
+use crate::cost::{bills, load};
 use crate::layout::{Layout, ScopeLayout};
 use crate::place::Pass;
 use crate::site_list::Site;
@@ -32,6 +34,12 @@ pub struct Report {
     pub program: String,
     pub site: Option<String>,
     pub links: LinkModel,
+    pub lease_s: f64,
+    pub pace_s: f64,
+    /// What they mean, in words, unless they are the usual ones.
+    pub times: Vec<String>,
+    /// How many scopes are sent as often as under the usual lease, since a timer in each depends on another gateway.
+    pub watched_scopes: usize,
     pub controllers: usize,
     pub scopes: usize,
     pub scopes_with_frames: usize,
@@ -48,6 +56,8 @@ pub struct Report {
     pub median_pole_bytes_per_s: Option<f64>,
     /// The one whose rules take most operations.
     pub busiest_gateway: Option<GatewayLoad>,
+    /// Each gateway's, in order of name.
+    pub gateways: Vec<Bill>,
     /// `None` if no setpoint needs the network.
     pub slowest: Option<Slowest>,
     pub overloaded: Vec<Overload>,
@@ -118,7 +128,8 @@ impl Origin {
 
 impl Report {
     pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: LinkModel) -> Result<Report, Diagnostic> {
-        let (layout, rewritten) = (&plan.layout(), crate::running::rewrite(program));
+        let lacks_it = || Diagnostic::error(format!("the plan has no program `{}`", program.name));
+        let (layout, rewritten) = (&plan.layout(&program.name).ok_or_else(lacks_it)?, crate::running::rewrite(program));
         let program = &crate::blindness::declare(rewritten.unwrap_or_else(|| program.clone()));
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
         let only = site
@@ -135,6 +146,10 @@ impl Report {
             program: program.source.name.clone(),
             site: site.map(str::to_owned),
             links,
+            lease_s: program.timing.promised_age().as_secs_f64(),
+            pace_s: program.timing.pace().as_secs_f64(),
+            times: program.times_in_words(),
+            watched_scopes: outlook.scopes.iter().filter(|it| it.timing != it.timing.of_frames()).count(),
             controllers: layout.site_list.controllers.len(),
             scopes: outlook.scopes.len(),
             scopes_with_frames: outlook.scopes.iter().filter(|scope| scope.nodes.len() > 1).count(),
@@ -147,6 +162,7 @@ impl Report {
             largest_slice: outlook.peak(Resource::Memory, |load| load.slice_bytes),
             median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),
             busiest_gateway: outlook.busiest_gateway(),
+            gateways: bills::bills(&outlook.scopes, &layout.site_list.seats, |site, _| outlook.shows(site)),
             slowest: outlook.slowest(),
             overloaded: outlook.overloaded(),
         })
@@ -201,6 +217,29 @@ impl<'a> Outlook<'a> {
             down_bytes,
             blame: busiest.costliest.map(|rule| Origin::of(self.program, rule)),
         })
+    }
+
+    /// Of the gateways whose data plans are too small.
+    pub fn beyond_their_plans(&self) -> Vec<Bill> {
+        let seats = &self.layout.site_list.seats;
+        let mut bills = bills::bills(&self.scopes, seats, |_, gateway| seats.plan_mb_of(gateway).is_some());
+        bills.retain(|bill| bill.share_of_plan() > Some(1.0));
+        bills
+    }
+
+    /// A scope that spans areas and has gateways on poor links, if its lease is too short for that; and how many gateways it has.
+    pub fn wide_scope_on_poor_links(&self) -> Option<(String, usize)> {
+        let is_poor = |&site: &Site| {
+            let worst = self.layout.site_list.seats.duties[site as usize].worst_link();
+            worst.is_some_and(|link| link != LinkModel::STANDARD)
+        };
+        let at_risk = self.scopes.iter().filter(|ScopeLayout { tree, timing, .. }| {
+            timing.promised_age().as_secs() < LEASE_FOR_WIDE_SCOPES_S
+                && tree.is_hub[0]
+                && tree.sites.iter().any(is_poor)
+        });
+        let sizes = at_risk.map(|scope| (scope.nodes.iter().map(|node| node.gateways.len()).sum(), &scope.name));
+        sizes.max().map(|(gateways, name)| (name.clone(), gateways))
     }
 
     fn channels(&self) -> Vec<Channel> {

@@ -4,7 +4,8 @@ use std::fmt::{self, Display, Formatter};
 
 use poletop_language::counted;
 
-use super::{DEADLINE_MS, GatewayLoad, LinkModel, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
+use super::{Bill, DEADLINE_MS, GatewayLoad, LinkModel, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
+use crate::cost::constants::BUSY_HOURS;
 use crate::cost::load::Month;
 
 const OVERLOADS_SHOWN: usize = 5;
@@ -41,6 +42,32 @@ impl Report {
             writeln!(f, "// To see what a fact will cost, give it a row in a CSV file of its name.")?;
         }
         self.idle.iter().try_for_each(|rule| writeln!(f, "{}  // line {}", rule.text, rule.place()))
+    }
+
+    /// With a site, each of its gateways. Otherwise the median, the dearest, and the one whose data plan is fullest.
+    fn write_bills(&self, f: &mut Formatter) -> fmt::Result {
+        let mut bills = Vec::from_iter(&self.gateways);
+        if self.site.is_none() && !bills.is_empty() {
+            bills.sort_by(|a, b| a.mb.total_cmp(&b.mb));
+            let planned = bills.iter().copied().filter_map(|bill| Some((bill.share_of_plan()?, bill)));
+            let fullest = planned.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, bill)| bill);
+            bills = [bills[bills.len() / 2], bills[bills.len() - 1]].into_iter().chain(fullest).collect();
+            bills.dedup_by_key(|bill| &bill.gateway);
+        }
+        let Some(width) = bills.iter().map(|it| it.gateway.len().max("gateway".len())).max() else { return Ok(()) };
+        let which = if self.site.is_none() { "the median gateway and the dearest" } else { "each gateway" };
+        writeln!(f, "\nMegabytes a month on its own link, for {which}:")?;
+        let titles = ["calm", &format!("{BUSY_HOURS} h busy a day"), "busy", "its plan"].map(|it| format!("{it:>16}"));
+        writeln!(f, "  {:width$}{}", "gateway", titles.concat())?;
+        for Bill { gateway, calm_mb, mb, busy_mb, plan_mb } in bills {
+            let plan = plan_mb.map_or("-".to_owned(), |it| it.to_string());
+            writeln!(f, "  {gateway:width$}{calm_mb:16.0}{mb:16.0}{busy_mb:16.0}{plan:>16}")?;
+        }
+        if self.watched_scopes > 0 {
+            let scopes = counted(self.watched_scopes, "scope");
+            writeln!(f, "  The lease saves nothing in {scopes}, where a timer depends on another gateway's readings.")?;
+        }
+        Ok(())
     }
 
     fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {
@@ -107,6 +134,10 @@ impl Display for Report {
         writeln!(f, "// {} {place}: {scopes}, {} with frames between sites.", self.program, self.scopes_with_frames)?;
         self.write_rules(f)?;
         self.write_traffic(f)?;
+        self.write_bills(f)?;
+        if !self.times.is_empty() {
+            writeln!(f, "\n{}", self.times.join("\n"))?;
+        }
         writeln!(f, "\nThe deadline of {DEADLINE_MS} ms, on links of {}:", self.links)?;
         match &self.slowest {
             _ if self.overloaded.iter().any(|it| it.resource.is_vital()) => {
@@ -151,7 +182,8 @@ impl Display for Slowest {
             Verdict::InTime => return writeln!(f, "  Met."),
             Verdict::Late => writeln!(f, "  NOT MET: setpoints will be computed, but can be late.")?,
             Verdict::FailsSafe => {
-                writeln!(f, "  NOT MET: readings can be over 2 s old on arrival, so devices will fail safe.")?
+                let most_s = delay.most_age_ms / 1e3;
+                writeln!(f, "  NOT MET: readings can be over {most_s} s old on arrival, so devices will fail safe.")?
             }
         }
         writeln!(f, "  Most is sent for {blame}")

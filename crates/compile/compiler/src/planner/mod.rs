@@ -5,12 +5,14 @@
 //! knows of this. A new program is planned in the same way, in many such small grids at once.
 //!
 //! `links` and `bridges` say when that is sound, `rows` finds what has changed, `batches` makes the small grids, `rounds`
-//! compiles them, and `assemble` renews the slices. The planner is told nothing of a change: it compares each grid with the
+//! compiles them, `follower` does all that for one program, and `assemble` renews the slices.
+//! The planner is told nothing of a change: it compares each grid with the
 //! last. So a change that is refused, or is never saved, needs no undoing.
 
 mod assemble;
 mod batches;
 mod bridges;
+mod follower;
 mod links;
 mod outline;
 mod pieces;
@@ -19,20 +21,18 @@ mod rows;
 mod scopes;
 mod sites;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways, Grid, Model, OwnBounds, Program};
+use poletop_language::{Diagnostics, Gateways, Grid, Program, ProgramName, Programs};
 
-use self::batches::Division;
+use self::follower::Follower;
 pub(crate) use self::links::LinkColumns;
 pub(crate) use self::outline::{Outline, grow_trees};
 pub use self::pieces::Pieces;
-use self::rounds::Rounds;
-use self::rows::{Reach, Rows};
-pub(crate) use self::scopes::{PlannedScope, Scopes};
+pub(crate) use self::scopes::{AllScopes, PlannedScope, Scopes};
 use crate::site_list::SiteList;
-use crate::{Check, FAN_IN, Options, Passes, Plan, running};
+use crate::{Check, CheckOfEach, FAN_IN, Options, Plan, running};
 
 /// The fewest rows that are worth a batch of their own.
 pub(crate) const BATCH_ROWS: usize = 4_000;
@@ -46,30 +46,32 @@ pub struct Planner {
     last: Option<Last>,
 }
 
-/// What is kept for as long as the program stays, and no controller is removed.
+/// What is kept for as long as any program stays, and no controller is removed.
+#[derive(Default)]
 struct Last {
-    /// As it is planned, with its running totals.
-    program: Program,
-    own_bounds: OwnBounds,
-    /// False if the program had to be planned as written. That is one choice for the whole grid.
-    can_go_on: bool,
-    /// `None` if the program's grid cannot be divided.
-    links: Option<LinkColumns>,
-    rows: Rows,
+    followers: BTreeMap<ProgramName, Follower>,
     /// That of the plan.
     grid: Grid,
     plan: Plan,
     compiled_scopes: usize,
 }
 
-/// What one call is given, but for its program.
+/// Why there is no plan.
+struct Refusal {
+    /// `None` if each program could be planned by itself.
+    program: Option<ProgramName>,
+    errors: Diagnostics,
+}
+
+/// What one call is given.
 struct Request<'a> {
+    programs: &'a Programs,
     grid: &'a Grid,
     site_list: Arc<SiteList>,
     options: &'a Options,
-    check: Check<'a>,
+    check: CheckOfEach<'a>,
     fan_in: usize,
-    batch_rows: usize,
+    batch_rows: Option<usize>,
 }
 
 impl Default for Planner {
@@ -101,18 +103,27 @@ impl Planner {
         options: &Options,
         check: Check,
     ) -> Result<&Plan, Diagnostics> {
+        self.plan_all(&program.clone().into(), grid, options, &|_, model| check(model))
+    }
+
+    /// For programs that run side by side, on a grid that has the facts of all. Each has the scopes and trees that it would
+    /// have alone, so a change to one leaves the plans of the others as they are.
+    pub fn plan_all(
+        &mut self,
+        programs: &Programs,
+        grid: &Grid,
+        options: &Options,
+        check: CheckOfEach,
+    ) -> Result<&Plan, Diagnostics> {
         let (site_list, areas) = self.site_list(grid)?;
-        let batch_rows = self.batch_rows.unwrap_or(BATCH_ROWS);
-        let request = Request { grid, site_list, options, check, fan_in: self.fan_in, batch_rows };
-        let similar = self.last.as_mut().filter(|last| last.can_go_on && last.program.source == program.source);
-        let outcome = match similar.zip(areas) {
-            Some((last, areas)) => last.follow(&request, areas),
-            None => self.begin(program, true, &request),
-        };
-        match outcome {
+        let Planner { fan_in, batch_rows, .. } = *self;
+        let request = Request { programs, grid, site_list, options, check, fan_in, batch_rows };
+        let mut as_written = BTreeSet::new();
+        while let Err(Refusal { program, errors }) = self.attempt(&request, &as_written, areas.as_ref()) {
             // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
-            Err(_) if crate::has_a_sort(program) => self.begin(program, false, &request)?,
-            outcome => outcome?,
+            let suspects = programs.iter().filter(|it| program.as_ref().is_none_or(|name| *name == it.name));
+            let mut sorting = suspects.filter(|it| !as_written.contains(&it.name) && crate::has_a_sort(it));
+            as_written.insert(sorting.next().ok_or(errors)?.name.clone());
         }
         Ok(&self.last.as_ref().expect("it has just planned").plan)
     }
@@ -127,15 +138,26 @@ impl Planner {
         Ok(sites::follow(&last.plan.custody.site_list, &last.grid, grid)?)
     }
 
-    /// The last plan is kept until this one is made, so that a program which is refused slows no later change.
-    fn begin(&mut self, written: &Program, can_go_on: bool, request: &Request) -> Result<(), Diagnostics> {
-        let program = can_go_on.then(|| running::rewrite(written)).flatten().unwrap_or_else(|| written.clone());
-        let program = crate::blindness::declare(program);
-        let own_bounds = written.own_bounds();
-        let links = self.batch_rows.and_then(|_| LinkColumns::find(&program));
-        let (rows, grid, plan) = (Rows::default(), Grid::default(), Plan::default());
-        let mut fresh = Last { program, own_bounds, can_go_on, links, rows, grid, plan, compiled_scopes: 0 };
-        fresh.follow(request, request.site_list.all_areas())?;
+    /// The last plan is kept until this one is made, so that a program which is refused slows no later change. `areas` are
+    /// those in which the site list has changed, unless sites have other numbers.
+    fn attempt(
+        &mut self,
+        request: &Request,
+        as_written: &BTreeSet<ProgramName>,
+        areas: Option<&BTreeSet<usize>>,
+    ) -> Result<(), Refusal> {
+        let last = self.last.as_mut().zip(areas);
+        let goes_on = |program: &Program| {
+            let follower = last.as_ref().and_then(|(last, _)| last.followers.get(&program.name));
+            follower.is_some_and(|it| it.can_go_on_with(program)) && !as_written.contains(&program.name)
+        };
+        let begin = |it: &Program| (it.name.clone(), Follower::new(it, as_written.contains(&it.name), request));
+        let new = BTreeMap::from_iter(request.programs.iter().filter(|it| !goes_on(it)).map(begin));
+        if let Some((last, areas)) = last.filter(|_| new.len() < request.programs.len()) {
+            return last.follow(request, new, areas);
+        }
+        let mut fresh = Last::default();
+        fresh.follow(request, new, &request.site_list.all_areas())?;
         if let Some(old) = self.last.replace(fresh) {
             // Freeing the plan of a million inverters takes a second.
             rayon::spawn(move || drop(old));
@@ -163,48 +185,43 @@ impl Planner {
 }
 
 impl Last {
-    /// `areas` are those in which the site list has changed. After an error all is as it was.
-    fn follow(&mut self, request: &Request, areas: BTreeSet<usize>) -> Result<(), Diagnostics> {
-        let Request { grid, ref site_list, options, check, fan_in, batch_rows } = *request;
-        let Last { program, own_bounds, links, rows, plan, .. } = self;
-        let passes = Passes { program, own_bounds, whole: grid, site_list, options, check, fan_in };
-        let before = plan.scopes.clone();
-        let links = links.as_ref().filter(|_| Model::can_bind_in_pieces(program, grid));
-        let scopes = match links {
-            None => passes.run_whole(before.emptied()),
-            Some(links) => {
-                let reach = rows.follow(program, links, grid);
-                let rounds = Rounds { passes: &passes, division: Division { program, links, rows }, batch_rows };
-                compile(&rounds, &before, reach, &areas).map_err(|errors| as_for_the_whole(&passes, errors))
-            }
-        };
-        let outcome = scopes.and_then(|scopes| {
-            let compiled = scopes.since(&before)[1].len();
-            plan.assemble(&passes, site_list, scopes, areas).map(|()| compiled)
+    /// `new` has the followers of the programs that do not go on from the last plan. After an error all is as it was.
+    fn follow(
+        &mut self,
+        request: &Request,
+        mut new: BTreeMap<ProgramName, Follower>,
+        areas: &BTreeSet<usize>,
+    ) -> Result<(), Refusal> {
+        let outcome = self.compile(request, &mut new, areas).and_then(|scopes| {
+            let follower = |it: &Program| new.get(&it.name).unwrap_or_else(|| &self.followers[&it.name]);
+            let planned = Vec::from_iter(request.programs.iter().map(|it| &follower(it).program));
+            let compiled = scopes.since(&self.plan.scopes)[1].len();
+            let assembled = self.plan.assemble(request, &planned, scopes, areas);
+            assembled.map(|()| compiled).map_err(|errors| Refusal { program: None, errors })
         });
-        if let Some(links) = links.filter(|_| outcome.is_err() && !self.grid.sheets.is_empty()) {
-            rows.follow(program, links, &self.grid);
-        }
-        (self.compiled_scopes, self.grid) = (outcome?, grid.clone());
+        self.compiled_scopes = outcome.inspect_err(|_| self.followers.values_mut().for_each(Follower::go_back))?;
+        self.followers.retain(|name, _| request.programs.named(name).is_some());
+        self.followers.extend(new);
+        self.followers.values_mut().for_each(Follower::settle);
+        self.grid = request.grid.clone();
         Ok(())
     }
-}
 
-fn compile(rounds: &Rounds, before: &Scopes, reach: Reach, areas: &BTreeSet<usize>) -> Result<Scopes, Diagnostics> {
-    match reach {
-        Reach::Everything => rounds.run(before.emptied(), rounds.division.rows.all_ids()),
-        Reach::PiecesOf(mut ids) => {
-            ids.extend(before.in_areas(areas).into_iter().map(|(_, scope)| scope.outline.anchors[0]));
-            rounds.run(before.clone(), ids)
+    fn compile(
+        &mut self,
+        request: &Request,
+        new: &mut BTreeMap<ProgramName, Follower>,
+        areas: &BTreeSet<usize>,
+    ) -> Result<AllScopes, Refusal> {
+        let mut all = AllScopes::default();
+        for Program { name, .. } in request.programs.iter() {
+            let before = self.plan.scopes.of(name);
+            let scopes = match new.get_mut(name) {
+                Some(follower) => follower.follow(request, &before.emptied(), areas),
+                None => self.followers.get_mut(name).expect("it goes on").follow(request, &before, areas),
+            };
+            all.set(name, scopes.map_err(|errors| Refusal { program: Some(name.clone()), errors })?);
         }
+        Ok(all)
     }
-}
-
-/// A batch's errors have the lines of no real file. And of several faults, a small grid names the first.
-fn as_for_the_whole(passes: &Passes, errors: Diagnostics) -> Diagnostics {
-    let whole = match passes.whole.row_count() <= BATCH_ROWS {
-        true => passes.run_whole(Scopes::default()).err(),
-        false => Model::bind(passes.program, passes.whole).err(),
-    };
-    whole.unwrap_or(errors)
 }

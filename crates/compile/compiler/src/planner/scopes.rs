@@ -1,12 +1,12 @@
-//! All the scopes of a plan, and the ways to find one. A copy costs nothing, so a change is tried on a copy.
+//! The scopes of each program, and the ways to find one. A copy costs nothing, so a change is tried on a copy.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 use std::sync::Arc;
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, ProgramName};
 use smallvec::SmallVec;
 
 use super::outline::Outline;
@@ -107,14 +107,6 @@ impl Scopes {
         self.by_hub.set(tree.sites.iter().zip(&tree.is_hub).filter(|it| *it.1).map(|it| *it.0), key, is_there);
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &PlannedScope> {
-        self.all.values().map(|Kept(scope)| &**scope)
-    }
-
-    pub fn count(&self) -> usize {
-        self.all.len()
-    }
-
     pub fn emptied(&self) -> Scopes {
         Scopes { next_key: self.next_key, ..Scopes::default() }
     }
@@ -147,22 +139,8 @@ impl Scopes {
         self.find(self.by_hash.get(hash))
     }
 
-    /// Those with a node at this controller's site, or at its hub.
-    pub fn at(&self, site: Site) -> Vec<Found<'_>> {
-        self.in_order(self.by_site.get(site))
-    }
-
     pub fn in_areas(&self, areas: &BTreeSet<usize>) -> Vec<Found<'_>> {
         self.in_order(areas.iter().flat_map(|&area| self.by_area.get(area)))
-    }
-
-    pub fn sharing_a_gateway_with(&self, scopes: &[&PlannedScope]) -> Vec<Found<'_>> {
-        self.in_order(scopes.iter().flat_map(|scope| &scope.gateways).flat_map(|&it| self.by_gateway.get(it)))
-    }
-
-    /// The first host of each hub, in order.
-    pub fn hubs(&self) -> Vec<Site> {
-        BTreeSet::from_iter(self.by_hub.0.keys().copied()).into_iter().collect()
     }
 
     /// The districts that have these areas. A *district* is the fewest areas that no scope leaves, and is usually one.
@@ -200,6 +178,74 @@ impl Scopes {
                 DiffItem::Add(_, Kept(scope)) => come.push(&**scope),
                 DiffItem::Update { .. } => unreachable!("no key is used twice"),
             }
+        }
+        [gone, come]
+    }
+}
+
+/// Those of all the programs of a plan. They meet only in slices and at gateways.
+#[derive(Clone, Debug, Default)]
+pub struct AllScopes(BTreeMap<ProgramName, Scopes>);
+
+impl AllScopes {
+    pub fn get(&self, program: &ProgramName) -> Option<&Scopes> {
+        self.0.get(program)
+    }
+
+    /// A copy, which is empty if there is no such program.
+    pub fn of(&self, program: &ProgramName) -> Scopes {
+        self.get(program).cloned().unwrap_or_default()
+    }
+
+    pub fn set(&mut self, program: &ProgramName, scopes: Scopes) {
+        self.0.insert(program.clone(), scopes);
+    }
+
+    pub fn each_mut(&mut self) -> impl Iterator<Item = &mut Scopes> {
+        self.0.values_mut()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &PlannedScope> {
+        self.0.values().flat_map(|scopes| scopes.all.values()).map(|Kept(scope)| &**scope)
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.values().map(|scopes| scopes.all.len()).sum()
+    }
+
+    pub fn has_hash(&self, hash: u64) -> bool {
+        self.0.values().any(|scopes| !scopes.by_hash.get(hash).is_empty())
+    }
+
+    /// Those with a node at this controller's site, or at its hub.
+    pub fn at(&self, site: Site) -> impl Iterator<Item = &PlannedScope> {
+        self.0.values().flat_map(move |scopes| scopes.in_order(scopes.by_site.get(site))).map(|(_, scope)| scope)
+    }
+
+    pub fn sharing_a_gateway_with<'a>(&'a self, others: &[&PlannedScope]) -> impl Iterator<Item = &'a PlannedScope> {
+        let gateways = || others.iter().flat_map(|scope| &scope.gateways);
+        let sharing = move |scopes: &'a Scopes| scopes.in_order(gateways().flat_map(|&it| scopes.by_gateway.get(it)));
+        self.0.values().flat_map(sharing).map(|(_, scope)| scope)
+    }
+
+    /// The first host of each hub, in order.
+    pub fn hubs(&self) -> Vec<Site> {
+        BTreeSet::from_iter(self.0.values().flat_map(|scopes| scopes.by_hub.0.keys().copied())).into_iter().collect()
+    }
+
+    /// As [`Scopes::since`].
+    pub fn since<'a>(&'a self, earlier: &'a AllScopes) -> [Vec<&'a PlannedScope>; 2] {
+        let (mut gone, mut come) = (Vec::new(), Vec::new());
+        let every = |scopes: Option<&'a Scopes>| {
+            Vec::from_iter(scopes.into_iter().flat_map(|it| it.all.values()).map(|Kept(scope)| &**scope))
+        };
+        for program in BTreeSet::from_iter(self.0.keys().chain(earlier.0.keys())) {
+            let [went, came] = match (earlier.get(program), self.get(program)) {
+                (Some(before), Some(after)) => after.since(before),
+                (before, after) => [every(before), every(after)],
+            };
+            gone.extend(went);
+            come.extend(came);
         }
         [gone, come]
     }

@@ -190,6 +190,7 @@ fn add_view(
         live,
         stands: false,
         stop: Default::default(),
+        fresh: None,
         running,
         span,
     });

@@ -15,7 +15,7 @@ use poletop_language::{Attachment, CONTROLLER, Diagnostic, Gateways, Grid, Model
 use poletop_plan::NodeId;
 
 use self::census::Gateway;
-pub use self::census::{attachment_in, has_gateways};
+pub use self::census::{PLAN_COLUMN, attachment_in, has_gateways};
 use crate::SharedMap;
 use crate::cost::constants::{POLE_BYTES_PER_S, SITE_BYTES_PER_S};
 use crate::cost::duty::Duty;
@@ -34,6 +34,7 @@ struct Seat {
     home: Site,
     site: Site,
     attachment: Attachment,
+    plan_mb: Option<f64>,
 }
 
 impl Seats {
@@ -56,8 +57,8 @@ impl Seats {
         Ok(seats)
     }
 
-    fn add(&mut self, &Gateway { ref name, home, attachment, .. }: &Gateway, site: Site) {
-        self.by_gateway.insert(name.clone(), Seat { home, site, attachment });
+    fn add(&mut self, &Gateway { ref name, home, attachment, plan_mb, .. }: &Gateway, site: Site) {
+        self.by_gateway.insert(name.clone(), Seat { home, site, attachment, plan_mb });
         self.duties[site as usize].add(attachment);
     }
 
@@ -99,6 +100,14 @@ impl Seats {
 
     pub fn of_gateway(&self, name: &str) -> Option<Site> {
         self.by_gateway.get(name).map(|seat| seat.site)
+    }
+
+    pub fn attachment_of(&self, gateway: &str) -> Option<Attachment> {
+        self.by_gateway.get(gateway).map(|seat| seat.attachment)
+    }
+
+    pub fn plan_mb_of(&self, gateway: &str) -> Option<f64> {
+        self.by_gateway.get(gateway)?.plan_mb
     }
 
     /// Takes the gateways of some areas, which were read alone, in place of those that they had. `sites` gives their numbers here.

@@ -7,14 +7,16 @@ use super::texts::number;
 use super::{Join, Skeleton};
 use crate::syntax::contribution;
 
-/// For each relation that is an output with fail-safes, a value for each row of its skeleton.
-pub fn failsafes(skeleton: &mut Skeleton) -> Result<Vec<Vec<Number>>, Diagnostic> {
+/// For each relation that is a leased output, a value for each row of its skeleton. A named program does not claim a device that has none.
+pub type Failsafes = Vec<Vec<Option<Number>>>;
+
+pub fn failsafes(skeleton: &mut Skeleton) -> Result<Failsafes, Diagnostic> {
     let relations = skeleton.program.relations.iter().enumerate();
     let is_leased = |relation: &Relation| relation.kind.is_output() && relation.role == Role::Plain;
     relations.map(|(id, relation)| if is_leased(relation) { of_output(skeleton, id) } else { Ok(Vec::new()) }).collect()
 }
 
-fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Number>, Diagnostic> {
+fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Option<Number>>, Diagnostic> {
     let program = skeleton.program;
     let rules = || program.rules.iter().filter(|rule| rule.failsafe && rule.head == output);
     let fold = Vec::from_iter(rules().next().map(|rule| contribution(program, rule, 1).1));
@@ -41,7 +43,8 @@ fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Number>,
     let only = |(device, merger): (&[i64], Merger)| {
         let (name, device) = (&relation.name, skeleton.texts.text(device[0]));
         match merger.into_share().words[..] {
-            [value] => Ok(number(value)),
+            [value] => Ok(Some(number(value))),
+            [] if !program.name.is_main() => Ok(None),
             [] => Err(Diagnostic::error(format!("`{name}` has no fail-safe value for `{device}`"))
                 .at(&program.source, span, "this must cover every device")
                 .help(format!("widen this rule, or add another `failsafe {name}(...)` for the rest"))),

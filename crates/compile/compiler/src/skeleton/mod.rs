@@ -14,7 +14,7 @@ use std::ops::Range;
 use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum, scaled_limit};
 use rayon::prelude::*;
 
-pub use failsafe::failsafes;
+pub use failsafe::{Failsafes, failsafes};
 pub use join::Binding;
 pub use order::{Join, Probe, is_structural_negation};
 pub use table::Table;

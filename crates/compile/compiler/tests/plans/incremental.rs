@@ -61,7 +61,7 @@ impl<'a> Series<'a> {
 }
 
 /// Adds, removes, repeats or moves a row of one file, or gives it another row's cell. Many such grids are refused.
-fn edit(grid: &Grid, dice: &mut fastrand::Rng) -> Grid {
+pub fn edit(grid: &Grid, dice: &mut fastrand::Rng) -> Grid {
     let (name, sheet) = dice.choice(&grid.sheets).unwrap();
     let mut rows: Vec<Vec<&str>> = (0..sheet.row_count()).map(|row| sheet.row(row).collect()).collect();
     if rows.is_empty() {

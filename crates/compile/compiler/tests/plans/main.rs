@@ -9,10 +9,13 @@ mod engine;
 mod explain;
 mod incremental;
 mod instructions;
+mod names;
 mod random;
 mod refusals;
 mod seats;
 mod shapes;
+mod times;
+mod together;
 mod trees;
 mod wired;
 

@@ -3,13 +3,15 @@
 //! The evaluators last from one round to the next, so each round also tests that they rerun all that has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use poletop_compiler::Plan;
 use poletop_engine::{Allowances, Evaluator};
 use poletop_language::Readings;
 use poletop_plan::{
-    Band, Cell, Circuit, Command, Input, Lane, Memory, Output, OutputKind, Part, PlanName, Rows, SiteId, View,
+    Band, Cell, Circuit, Command, Input, Lane, Memory, Output, OutputKind, Part, PlanName, Rows, SharesName, SiteId,
+    View,
 };
 
 pub struct Wired {
@@ -29,6 +31,7 @@ struct Wiring {
     /// `None` for a gateway.
     site: Option<SiteId>,
     depth: Lane,
+    shares: SharesName,
     /// Their positions.
     children: Vec<usize>,
     inputs: Arc<[Input]>,
@@ -101,6 +104,7 @@ impl Wired {
                     own.1,
                     Wiring {
                         site: Some(own.0),
+                        shares: part.shares,
                         depth,
                         children,
                         inputs: [].into(),
@@ -120,6 +124,7 @@ impl Wired {
                         leaf.position,
                         Wiring {
                             site: None,
+                            shares: leaf.shares,
                             depth: depth + 1,
                             children: Vec::new(),
                             inputs,
@@ -151,6 +156,18 @@ impl Wired {
             passes.go_down(0, None, false);
         }
         round
+    }
+
+    /// What each node sent up in the last round, which had these readings, beside a digest of those that are below it.
+    pub fn sent_up(&self, readings: &Readings) -> Vec<(SharesName, u64, Rows)> {
+        fn digest(nodes: &[Node], at: usize, readings: &Readings) -> u64 {
+            let Wiring { inputs, children, .. } = &*nodes[at].part;
+            let own = Vec::from_iter(inputs.iter().map(|input| reading(readings, input)));
+            let below = Vec::from_iter(children.iter().map(|&child| digest(nodes, child, readings)));
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((own, below))
+        }
+        let nodes = self.scopes.iter().flat_map(|nodes| nodes.iter().enumerate().map(move |it| (nodes, it)));
+        nodes.map(|(all, (at, it))| (it.part.shares, digest(all, at, readings), it.reports[0].clone())).collect()
     }
 
     /// The band of each value of each reading in the last round. The room that setpoints have goes up the tree, and
@@ -234,7 +251,12 @@ impl Passes<'_> {
         let setpoints =
             outputs.iter().enumerate().map(|(at, output)| (output.clone(), evaluator.command(at, &output.kind)));
         if cut_off {
-            self.round.cut_off_setpoints.extend(setpoints);
+            // A gateway takes no latch's value from an answer that has not been to the root.
+            let (setpoints, cells) = (Vec::from_iter(setpoints), evaluator.cells());
+            let is_marked = part.circuit.setpoints.iter().map(|&cell| cells[cell as usize].marked);
+            let unlatched =
+                |((output, command), is_marked)| (output, if is_marked { Command::Failsafe } else { command });
+            self.round.cut_off_setpoints.extend(setpoints.into_iter().zip(is_marked).map(unlatched));
             self.round.cut_off_inputs.extend(part.inputs.iter().cloned());
         } else {
             self.round.setpoints.extend(setpoints);

@@ -85,7 +85,15 @@ impl<'a> Checker<'a> {
         let (mut kind, mut role) = (declaration.kind, declaration.role);
         for &(clause, span) in &declaration.clauses {
             let problem = match (clause, &mut kind) {
-                (Clause::At(_) | Clause::As(_) | Clause::Everywhere | Clause::Stop(_) | Clause::Topology, _) => {
+                (
+                    Clause::At(_)
+                    | Clause::As(_)
+                    | Clause::Everywhere
+                    | Clause::Stop(_)
+                    | Clause::Fresh(_)
+                    | Clause::Topology,
+                    _,
+                ) => {
                     continue;
                 }
                 (Clause::Optional, Kind::Input { optional: optional @ false }) => {
@@ -285,6 +293,7 @@ fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relatio
         live: kind.is_input(),
         stands: false,
         stop: Stop::Failsafe,
+        fresh: None,
         running: None,
         span,
     }

@@ -19,6 +19,7 @@ impl Checker<'_> {
             rules.iter().for_each(|rule| self.check_head(relation, rule));
             match (self.kind(relation), self.program.relations[relation].role) {
                 (Kind::View, _) => self.check_same_aggregates(relation, rules),
+                _ if rules.is_empty() && self.may_be_for_others(relation) => {}
                 (Kind::Output { .. }, Role::Plain) if !rules.iter().any(|rule| rule.failsafe) => {
                     self.lacks_failsafe(relation)
                 }

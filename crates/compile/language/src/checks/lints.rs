@@ -20,20 +20,6 @@ impl Checker<'_> {
         self.lint_unsure_outputs();
         self.lint_loose_restraints();
         self.lint_loose_latches();
-        self.lint_liftable_latches();
-    }
-
-    fn lint_liftable_latches(&mut self) {
-        for (rule, state, sensor) in self.program.liftable_latches() {
-            self.warn(|c| {
-                let (output, state, sensor) = (c.name(c.program.rules[rule].head), c.name(state), c.name(sensor));
-                let title = format!("a missing `{sensor}` moves `{output}` to its fail-safe, whatever `{state}` holds");
-                c.error(title, c.written[rule].head.span, "this reads more than the device's own states").help(format!(
-                    "under a `take`, a rule that reads only a state of the same device bounds the fail-safe. \
-                     Or declare `{state}` with `stands`, to go by its last row while `{sensor}` is missing"
-                ))
-            });
-        }
     }
 
     fn lint_loose_latches(&mut self) {
@@ -133,6 +119,9 @@ impl Checker<'_> {
             let is_commanded = || self.program.commands_of(relation).is_some_and(|commands| derived[commands]);
             let (problem, help) = match self.kind(relation) {
                 _ if matches!(role, Role::Commands { .. }) || (role == Role::Alarm && derived[relation]) => continue,
+                _ if self.may_be_for_others(relation) && !self.program.rules.iter().any(|it| it.head == relation) => {
+                    continue;
+                }
                 _ if matches!(role, Role::State { .. }) && !is_commanded() => {
                     ("has no `rate` or `next` rule", "it will never leave its start")
                 }
@@ -140,7 +129,7 @@ impl Checker<'_> {
                 Kind::Output { .. } if derived[relation] => continue,
                 Kind::Output { .. } => ("has only `failsafe` rules", "its devices will never leave fail-safe"),
                 Kind::View if !derived[relation] => ("has no rules", "it will always be empty"),
-                _ if used[relation] => continue,
+                _ if used[relation] || self.may_be_for_others(relation) => continue,
                 _ => ("is never read", "it has no effect on any setpoint"),
             };
             self.warn(|c| {

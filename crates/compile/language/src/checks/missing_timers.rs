@@ -78,18 +78,7 @@ impl Checker<'_> {
 
     /// A view of the output's candidates, or under a `take` of the one that wins.
     fn add_given(&mut self, output: RelationId, rules: &[Rule]) -> RelationId {
-        let Program { relations, strata, .. } = &mut self.program;
-        let (given, original) = (relations.len(), relations[output].clone());
-        let (name, key_len, live) = (format!("{}.given", original.name), original.columns.len(), true);
-        let mut view =
-            Relation { name, kind: Kind::View, role: Role::Plain, home: Home::Free, key_len, live, ..original };
-        view.columns.iter_mut().for_each(|column| column.range = None);
-        relations.push(view);
-        let place = strata.iter().position(|it| it.relations.contains(&output)).expect("an output has a stratum");
-        strata.insert(
-            place,
-            Stratum { relations: vec![given], rules: Vec::new(), recursive: false, sweep: false, outline: Vec::new() },
-        );
+        let given = self.add_view_like(output, "given");
         for rule in rules {
             let mut copy = Rule { head: given, ..rule.clone() };
             if let Some(take) = self.take_of(output) {
@@ -99,6 +88,23 @@ impl Checker<'_> {
             self.add_implied(copy, "copied, to tell whether a missing timer matters");
         }
         given
+    }
+
+    /// It has the same columns, with no ranges, and is computed just before. It has no rules yet.
+    pub(super) fn add_view_like(&mut self, relation: RelationId, suffix: &str) -> RelationId {
+        let Program { relations, strata, .. } = &mut self.program;
+        let (id, original) = (relations.len(), relations[relation].clone());
+        let (name, key_len, live) = (format!("{}.{suffix}", original.name), original.columns.len(), true);
+        let mut view =
+            Relation { name, kind: Kind::View, role: Role::Plain, home: Home::Free, key_len, live, ..original };
+        view.columns.iter_mut().for_each(|column| column.range = None);
+        relations.push(view);
+        let place = strata.iter().position(|it| it.relations.contains(&relation)).expect("it has a stratum");
+        strata.insert(
+            place,
+            Stratum { relations: vec![id], rules: Vec::new(), recursive: false, sweep: false, outline: Vec::new() },
+        );
+        id
     }
 
     /// The rule is to fault if this timer is missing, unless its candidate would change nothing.

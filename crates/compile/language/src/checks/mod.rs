@@ -16,11 +16,13 @@ mod declarations;
 mod disagreement;
 mod expressions;
 mod fragile;
+mod heading;
 mod heads;
 mod holds;
 mod homes;
 mod lints;
 mod measured;
+mod merged_latches;
 mod missing_timers;
 mod ranges;
 mod rules;
@@ -29,6 +31,7 @@ mod states;
 mod stops;
 mod strata;
 mod sweeps;
+mod time;
 mod timers;
 mod topology;
 mod types;
@@ -72,10 +75,12 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
         written: Vec::new(),
         errors,
     };
+    checker.check_heading();
     checker.check_uses();
     checker.declare();
     checker.declare_aliases();
     checker.check_stops();
+    checker.check_times();
     checker.check_homes();
     checker.declare_commands();
     checker.check_heads();
@@ -93,9 +98,12 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
         checker.enforce_ranges();
         checker.add_rules_for_missing_timers();
         checker.add_unfolded_bounds();
+        checker.add_ways_round_merging_views();
+        checker.add_abstentions();
         checker.outline_static_sweeps();
     }
     checker.rename_outputs();
+    checker.set_apart();
     let Checker { mut program, errors, .. } = checker;
     program.warnings = program.warnings.in_source_order();
     errors.in_source_order().or_accept(program)

@@ -70,3 +70,11 @@ impl Diagnostic {
         }
     }
 }
+
+/// As a program would write it, in the largest unit that divides it: `500 ms`, `90 s` or `10 min`.
+pub fn length_of_time(length: std::time::Duration) -> String {
+    let ms = length.as_millis();
+    let units = [(3_600_000, "h"), (60_000, "min"), (1_000, "s")];
+    let (size, unit) = units.into_iter().find(|(size, _)| ms.is_multiple_of(*size) && ms > 0).unwrap_or((1, "ms"));
+    format!("{} {unit}", ms / size)
+}

@@ -9,8 +9,10 @@ use super::token::{STOP, Spanned, Token};
 use crate::diagnostic::words::{closest, joined};
 use crate::{Diagnostic, Source, Span};
 
-const STATEMENT_KEYWORDS: [&str; 12] =
-    ["table", "fact", "input", "output", "view", "failsafe", "state", "schedule", "alarm", "rate", "next", "use"];
+const STATEMENT_KEYWORDS: [&str; 14] = [
+    "table", "fact", "input", "output", "view", "failsafe", "state", "schedule", "alarm", "rate", "next", "use",
+    "lease", "pace",
+];
 
 pub fn missing_stop(source: &Arc<Source>, statement: &[Spanned]) -> Diagnostic {
     let end = Span::point(statement.last().map_or(0, |(_, span)| span.end));
@@ -67,6 +69,9 @@ fn about_time(tokens: &[Spanned], at: usize) -> Option<&'static str> {
         [Some(Token::Word("for")), Some(Token::Number(_)), ..]
         | [_, Some(Token::Word("for")), Some(Token::Variable(_)), _] => {
             Some("a time is a fixed, whole number of seconds, written like `30 s`, `5 min` or `2 h`")
+        }
+        [Some(Token::Word("lease" | "pace" | "fresh")), Some(Token::Number(_)), ..] => {
+            Some("a time is a number and its unit, written like `500 ms`, `30 s`, `5 min` or `1 h`")
         }
         [.., Some(Token::Word("for" | "after")), Some(Token::Number(_))] => {
             Some("for a delay, make a view, as in `low(C) if voltage(C, V), V < 0.99`, and test `low(C) for 30 s`")

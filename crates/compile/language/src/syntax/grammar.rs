@@ -5,7 +5,8 @@ use chumsky::prelude::*;
 
 use super::token::{Spanned, Token};
 use super::tree::{
-    Atom, Clause, Column, Condition, Declaration, Expr, Form, Lasting, Name, Rule, Signed, Statement, Verb,
+    Atom, Clause, Column, Condition, Declaration, Expr, Form, Heading, Lasting, Length, Name, Rule, Signed, Statement,
+    TimeStatement, Verb,
 };
 use crate::{Binary, Compare, Kind, Role, Span, Take};
 
@@ -40,7 +41,20 @@ pub fn statement<'t, 'a>(tokens: &'t [Spanned<'a>]) -> Result<Statement<'a>, Vec
     let declaration = declaration().then_ignore(chumsky::primitive::end()).map(Statement::Declaration);
     let path = select! { Token::Text(text) = e => Name { text, span: e.span() } }.labelled("a file's name in quotes");
     let uses = select! { Token::Word("use") => () }.ignore_then(path).map(Statement::Use);
-    choice((declaration, uses, rule().map(Statement::Rule))).parse(tokens.split_token_span(end)).into_result()
+    let word = select! { Token::Word(text @ ("lease" | "pace")) = e => Name { text, span: e.span() } };
+    let time = word.then(length()).map(|(word, length)| Statement::Time(TimeStatement { word, length }));
+    choice((declaration, uses, time, heading().map(Statement::Heading), rule().map(Statement::Rule)))
+        .parse(tokens.split_token_span(end))
+        .into_result()
+}
+
+/// `program` is not reserved: in `program if hot(_)` it names a view.
+fn heading<'t, 'a: 't>() -> impl Grammar<'t, 'a, Heading<'a>> {
+    let name = select! { Token::Word(text) = e if text != "if" => Name { text, span: e.span() } };
+    select! { Token::Word("program") => () }
+        .ignore_then(name.labelled("a name that begins with a small letter"))
+        .then(keyword("abstains").or_not())
+        .map_with(|(name, abstains), e| Heading { name, abstains: abstains.is_some(), span: e.span() })
 }
 
 fn symbol<'t, 'a: 't>(text: &'static str) -> impl Grammar<'t, 'a, ()> {
@@ -88,6 +102,7 @@ fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
         select! { Token::Word("as") => () }.ignore_then(word("the name that the equipment has for it")).map(Clause::As),
         keyword("everywhere").to(Clause::Everywhere),
         keyword("optional").to(Clause::Optional),
+        select! { Token::Word("fresh") => () }.ignore_then(length()).map(Clause::Fresh),
         keyword("hold").to(Clause::Hold),
         keyword("kept").to(Clause::Kept),
         keyword("stands").to(Clause::Stands),
@@ -141,6 +156,13 @@ fn head_term<'t, 'a: 't>(expr: impl Grammar<'t, 'a, Expr<'a>>) -> impl Grammar<'
     let aggregate =
         aggregate.map_with(|(name, of), e| Expr { form: Form::Aggregate(name, Box::new(of)), span: e.span() });
     aggregate.or(expr).labelled("a value")
+}
+
+fn length<'t, 'a: 't>() -> impl Grammar<'t, 'a, Length<'a>> {
+    let unit = |name, ms| keyword(name).to(ms);
+    (select! { Token::Number(digits) => digits }.labelled("a length of time, such as `30 s`"))
+        .then(choice((unit("ms", 1), unit("s", 1_000), unit("min", 60_000), unit("h", 3_600_000))))
+        .map_with(|(digits, ms_per_unit), e| Length { digits, ms_per_unit, span: e.span() })
 }
 
 fn lasting<'t, 'a: 't>() -> impl Grammar<'t, 'a, Lasting<'a>> {

@@ -48,6 +48,15 @@ pub fn uses(text: &str, file: Range<usize>) -> Vec<(String, Span)> {
     token::tokens(text, file).windows(2).filter_map(path).collect()
 }
 
+/// The word after the first `program` that begins a statement.
+pub fn heading(text: &str) -> Option<&str> {
+    let tokens = token::tokens(text, 0..text.len());
+    tokens.split(|(token, _)| *token == STOP).find_map(|statement| match *statement {
+        [(Token::Word("program"), _), (Token::Word(name), _), ..] if name != "if" => Some(name),
+        _ => None,
+    })
+}
+
 struct Reader<'a, 'e> {
     source: &'a Arc<Source>,
     errors: &'e mut Diagnostics,
@@ -90,7 +99,9 @@ impl<'a> Reader<'a, '_> {
         match statement {
             Statement::Declaration(declaration) => self.tree.declarations.push(declaration),
             Statement::Rule(rule) => self.tree.rules.push(rule),
+            Statement::Heading(heading) => self.tree.headings.push(heading),
             Statement::Use(path) => self.tree.uses.push(path),
+            Statement::Time(time) => self.tree.times.push(time),
         }
     }
 

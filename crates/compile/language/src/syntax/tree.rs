@@ -6,8 +6,10 @@ use crate::{Binary, Compare, Kind, Role, Span, Take};
 
 #[derive(Debug, Default)]
 pub struct Tree<'a> {
+    pub headings: Vec<Heading<'a>>,
     pub declarations: Vec<Declaration<'a>>,
     pub rules: Vec<Rule<'a>>,
+    pub times: Vec<TimeStatement<'a>>,
     /// The path of each `use`, with its quotes.
     pub uses: Vec<Name<'a>>,
     /// What the statements that did not parse were about. Nothing is said to be missing for these.
@@ -22,9 +24,34 @@ pub struct Name<'a> {
 
 #[derive(Debug)]
 pub enum Statement<'a> {
+    Heading(Heading<'a>),
     Declaration(Declaration<'a>),
     Rule(Rule<'a>),
     Use(Name<'a>),
+    Time(TimeStatement<'a>),
+}
+
+/// `lease 60 s` or `pace 2 s`.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeStatement<'a> {
+    pub word: Name<'a>,
+    pub length: Length<'a>,
+}
+
+/// A length of time, such as `500 ms`.
+#[derive(Clone, Copy, Debug)]
+pub struct Length<'a> {
+    pub digits: &'a str,
+    pub ms_per_unit: i64,
+    pub span: Span,
+}
+
+/// `program market`, or `program market abstains`.
+#[derive(Clone, Copy, Debug)]
+pub struct Heading<'a> {
+    pub name: Name<'a>,
+    pub abstains: bool,
+    pub span: Span,
 }
 
 #[derive(Debug)]
@@ -63,6 +90,7 @@ pub enum Clause<'a> {
     As(Name<'a>),
     Everywhere,
     Optional,
+    Fresh(Length<'a>),
     Take(Take),
     Hold,
     Kept,

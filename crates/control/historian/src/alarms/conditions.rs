@@ -5,17 +5,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Doubts, Rows, Site, Sites};
+use poletop_inspect::{Prepared, full_name};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 use poletop_plan::vocabulary::{BUS, VOLTAGE};
-use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART};
+use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN};
 use rayon::prelude::*;
 
 use super::{Phases, Unread};
 use crate::api::{Alarm, Condition, Priority};
-use crate::deployed::{Deployed, FLOOR_PU};
+use crate::deployed::{Deployed, FLOOR_PU, Runnable};
 use crate::feeders::{Figures, name_of_watched};
 
 /// The system's own conditions must last this long, so that a failover or a lost packet raises nothing.
@@ -25,13 +25,14 @@ const SETTLING_MS: i64 = 20_000;
 /// So many gateways that nobody can ask have an alarm each. More share one, since a blackout hides thousands.
 const MOST_UNASKED: usize = 20;
 /// How the keys of the alarms about the grid begin.
-const OF_THE_GRID: [&[&str]; 14] = [
+const OF_THE_GRID: [&[&str]; 15] = [
     &["controller"],
     &["gateway"],
     &["gateways"],
     &["clock"],
     &["disk"],
     &["part"],
+    &["plan"],
     &["failsafe"],
     &["unwritten"],
     &["ignoring"],
@@ -186,6 +187,7 @@ impl Findings {
         self.of_boards(deployed, &sites.sites, ("clock", DISTRUSTED_CLOCK));
         self.of_boards(deployed, &sites.sites, ("disk", FAILING_DISK));
         self.of_boards(deployed, &sites.sites, ("part", LACKS_A_PART));
+        self.of_boards(deployed, &sites.sites, ("plan", LACKS_ITS_PLAN));
         for site in &sites.sites {
             let name = &site.name;
             if !site.home_answers && !revoked.contains(name) {
@@ -219,10 +221,12 @@ impl Findings {
     /// The gateways that give this reason for a trouble.
     fn of_boards(&mut self, deployed: &Deployed, sites: &[Site], (kind, why): (&str, &str)) {
         deployed.gateways_not_heard(sites).into_iter().for_each(|gateway| self.cannot_see(&[kind, gateway]));
+        // Its hosts have given it time already.
+        let lasting_ms = if why == LACKS_ITS_PLAN { 0 } else { BRIEFLY_MS };
         let troubles = sites.iter().flat_map(|site| &site.troubles).filter(|it| it.why == why);
         for place in troubles.map(|it| deployed.place(&it.table, &it.device)).unique_by(|place| &place.gateway) {
             let message = why.replacen("its gateway", &format!("Gateway {}", place.gateway), 1) + ".";
-            self.add(&[kind, &place.gateway], Priority::High, place.feeder.as_deref(), BRIEFLY_MS, message);
+            self.add(&[kind, &place.gateway], Priority::High, place.feeder.as_deref(), lasting_ms, message);
         }
     }
 
@@ -241,11 +245,12 @@ impl Findings {
                 let who =
                     if rest.is_empty() { format!("{first} is") } else { format!("{} devices are", rest.len() + 1) };
                 let surely = if figures.has_a_known_failsafe { "" } else { "presumed to be " };
+                let when = if figures.may_have_a_lease { ", or will be when a lease ends" } else { "" };
                 self.add_for_all(
                     &["failsafe", name],
                     feeder,
                     &figures.failsafes,
-                    format!("{who} {surely}in fail-safe{on}."),
+                    format!("{who} {surely}in fail-safe{on}{when}."),
                 );
             }
             if let [first, rest @ ..] = &figures.unwritten[..] {
@@ -304,8 +309,10 @@ impl Findings {
 
     /// The boards go on as ever, but an alarm that is left out can be neither raised nor cleared.
     pub fn of_rules_left_out(&mut self, deployed: &Deployed) {
-        let (references, relations) = (&deployed.references, &deployed.program.relations);
-        let unknown = (0..relations.len()).filter_map(|id| Some((&relations[id].name, references.why_unknown(id)?)));
+        let unknown = deployed.programs.iter().flat_map(|Runnable { program, references }| {
+            let relations = program.relations.iter().enumerate();
+            relations.filter_map(|(id, it)| references.why_unknown(id).map(|why| (full_name(program, it), why)))
+        });
         let (names, reasons): (Vec<_>, Vec<_>) = unknown.unzip();
         if let Some(why) = reasons.first() {
             let names = names.iter().join(", ");
@@ -316,13 +323,13 @@ impl Findings {
     }
 
     /// The rows of one `alarm` view. A row that could rest on a reading that the keepers lack is not cleared.
-    pub fn of_view(&mut self, deployed: &Deployed, id: RelationId, rows: &Rows, unread: &Unread) {
-        let relations = &deployed.program.relations;
-        let (view, name) = (&relations[id], relations[id].name.as_str());
+    pub fn of_view(&mut self, deployed: &Deployed, (its, id): (&Runnable, RelationId), rows: &Rows, unread: &Unread) {
+        let relations = &its.program.relations;
+        let (view, name) = (&relations[id], &*full_name(&its.program, &relations[id]));
         let structural = || (0..view.columns.len()).filter(|&at| !view.columns[at].measured);
         let start = || ["program", name].map(str::to_owned).into_iter();
         let doubtful = rows.doubtful.iter().map(|row| (row.clone(), i64::MAX));
-        for (row, since_ms) in doubtful.chain(rows_behind(deployed, id, unread)) {
+        for (row, since_ms) in doubtful.chain(rows_behind(its, id, unread)) {
             let cells = structural().map(|at| row.get(at)?.as_ref().map(Cell::to_string));
             self.unknown.push(Unknown { start: start().map(Some).chain(cells).collect(), since_ms });
         }
@@ -356,11 +363,11 @@ fn without_its_controller(own: &Site, all: &Sites) -> (Priority, String) {
 }
 
 /// The rows of a view that could depend on a reading that cannot be had, each with when the last of those was lost.
-fn rows_behind(deployed: &Deployed, view: RelationId, unread: &Unread) -> Vec<(Vec<Option<Cell>>, i64)> {
+fn rows_behind(program: &Runnable, view: RelationId, unread: &Unread) -> Vec<(Vec<Option<Cell>>, i64)> {
     let in_one = |prepared| {
         let (readings, times): (Vec<_>, Vec<_>) = unread.newest_first(prepared).into_iter().unzip();
         let rows = Prepared::with_reference(prepared, |reference| reference.first_affecting(view, &readings));
         rows.into_iter().map(move |(row, at)| (row.iter().map(|it| it.as_ref().map(Cell::from)).collect(), times[at]))
     };
-    deployed.references.par_iter().flat_map_iter(in_one).collect()
+    program.references.par_iter().flat_map_iter(in_one).collect()
 }

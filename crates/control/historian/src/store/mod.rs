@@ -7,6 +7,7 @@
 //! pages/1799161200-0                          what a batch was made from, for as long as other gateways may come late
 //! ```
 
+mod causes;
 pub(crate) mod checked;
 mod columns;
 mod format;
@@ -20,6 +21,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+pub use causes::Causes;
 use columns::Row;
 pub use columns::Time;
 use itertools::Itertools;
@@ -253,6 +255,7 @@ impl Store {
                     lost_kwh,
                     unassessed_kwh,
                     drawn_kwh: row.drawn_kwh,
+                    causes: row.causes,
                     failsafe_s,
                 });
             }

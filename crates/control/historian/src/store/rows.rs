@@ -1,5 +1,6 @@
 //! The four tables of the history. `docs/history.md` describes them for those who read the files with other tools.
 
+use super::Causes;
 use super::columns::{Time, row};
 
 row! {
@@ -22,6 +23,8 @@ row! {
         energy_kwh: Option<f64>,
         /// What it could have produced, less what it did, as far as a setpoint can be the cause.
         lost_kwh: Option<f64>,
+        /// As much of that as its `limit` explains, by what decided the limit. Older files lack it.
+        causes: Causes,
         /// What it produced while its loss was not known. Older files lack it.
         unassessed_kwh: Option<f64>,
         /// What it took from the grid while its loss was known, by which `energy_kwh` is less. Older files lack it.
@@ -64,6 +67,8 @@ row! {
         cause: Option<String>,
         /// The keepers' revision whose program and facts were in force, if the historian knows it.
         revision: Option<i64>,
+        /// The program whose claim had won as the period ended, unless an override held it. Older files lack it.
+        program: Option<String>,
         /// The rule that wins on the readings at the end of the period, as `FILE:LINE`, and its text.
         rule: Option<String>,
         rule_text: Option<String>,
@@ -107,6 +112,7 @@ row! {
         metered_s: f64,
         energy_kwh: f64,
         lost_kwh: Option<f64>,
+        causes: Causes,
         unassessed_kwh: Option<f64>,
         drawn_kwh: Option<f64>,
         failsafe_s: f64,
@@ -158,6 +164,7 @@ impl TotalRow {
         self.metered_s += other.metered_s;
         self.energy_kwh += other.energy_kwh;
         self.lost_kwh = plus(self.lost_kwh, other.lost_kwh);
+        self.causes.add(&other.causes);
         let unassessed = other.unassessed_kwh.or(other.lost_kwh.is_none().then_some(other.energy_kwh));
         self.unassessed_kwh = plus(self.unassessed_kwh, unassessed);
         self.drawn_kwh = plus(self.drawn_kwh, other.drawn_kwh);

@@ -137,6 +137,37 @@ fn total(change: impl Fn(&mut Page, &mut Period)) -> crate::api::ReportRow {
 }
 
 #[test]
+fn lost_energy_is_shared_by_what_each_cause_withheld_and_the_totals_keep_that() {
+    use poletop_protocol::history::{Cause, CauseSummary, Spell};
+    // Of a possible 5 kW it makes 4 for 45 s, and then nothing.
+    let under = |cause, covered_ms, kw| CauseSummary {
+        outputs: vec![(0, matches!(cause, Cause::Override(_)))],
+        readings: vec![Spell { input: 1, covered_ms, means: [kw, 5.0].map(Number::from_f64).into_iter().collect() }],
+        cause,
+    };
+    let both = |_: &mut Page, period: &mut Period| {
+        period.outputs[0].values.least = Number::ZERO;
+        let market = under(Cause::Rules("market".parse().unwrap()), 45_000, 4.0);
+        period.causes = vec![market, under(Cause::Override("stop".into()), 15_000, 0.0)];
+    };
+    let (folder, deployed) = (TempDir::new().unwrap(), village());
+    let store = store(&folder);
+    save(&store, Time(NOON), vec![minute_of("f1b1", both)], (&deployed, None), &mut Cursors::new()).unwrap();
+    // This one is as an earlier release's gateway gave it.
+    let unexplained = minute_of("f1b1", |_, period| (period.number, period.began_ms) = (2, MINUTE));
+    save(&store, Time(NOON + MINUTE), vec![unexplained], (&deployed, None), &mut Cursors::new()).unwrap();
+    let kw_s = || {
+        let causes = past::report(&store, &ReportQuery::default(), Time(NOON + 2 * MINUTE)).unwrap().total.causes;
+        Vec::from_iter(causes.0.iter().map(|(cause, kwh)| format!("{cause} {:.1}", 3_600.0 * kwh)))
+    };
+    let expected = ["override:stop 75.0", "program:market 45.0", "unknown 120.0"];
+    assert_eq!(kw_s(), expected);
+    store.expire(Time(NOON + 2 * 1_440 * MINUTE), Time(0)).unwrap();
+    assert!(store.names_at(Time(NOON)).unwrap().is_empty());
+    assert_eq!(kw_s(), expected);
+}
+
+#[test]
 fn a_report_has_all_that_is_known_of_inverters_and_nothing_of_meters() {
     let with_a_meter =
         total(|page, _| (page.inputs[0].name, page.inputs[0].columns) = ("power".into(), ["kw".into()].into()));
@@ -284,7 +315,7 @@ fn no_rule_is_named_from_a_revision_that_had_not_reached_the_gateway() {
 #[test]
 fn a_period_from_a_build_that_gave_no_revision_is_read() {
     let bytes = healthy("f1b1").bytes;
-    assert_eq!(Period::decode(&bytes[..bytes.len() - 4]).unwrap().revision, Revision(0));
+    assert_eq!(Period::decode(&bytes[..bytes.len() - 5]).unwrap().revision, Revision(0));
 }
 
 #[test]
@@ -368,7 +399,7 @@ fn the_pages_that_a79917ef_stored_are_read_whole() {
     let pages: Vec<Collected> = store(&folder).pages(name).unwrap();
     assert_eq!(pages.len(), 4);
     for Collected { bytes, .. } in pages {
-        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0, 0, 0]].concat());
+        assert_eq!(encode(&Period::decode(&bytes).unwrap()), [&bytes[..], &[0, 0, 0, 0]].concat());
     }
 }
 
@@ -383,7 +414,7 @@ fn a_failsafe_has_the_reason_that_its_gateway_gave_and_a_period_from_before_reas
     assert_eq!(account([vec![minute]]).summary, expected);
 
     let today = encode(&Period { number: 7, overridden_ms: vec![(0, 3_000)], ..Period::default() });
-    assert_eq!(encode(&Period::decode(&today[..today.len() - 1]).unwrap()), today);
+    assert_eq!(encode(&Period::decode(&today[..today.len() - 2]).unwrap()), today);
 }
 
 #[test]

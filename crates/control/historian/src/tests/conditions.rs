@@ -97,6 +97,11 @@ fn a_gateway_that_cannot_get_a_part_of_its_manifest_is_an_alarm() {
     assert_eq!(alarms_for(poletop_protocol::report::LACKS_A_PART), ["part bus/f1b1"]);
 }
 
+#[test]
+fn a_gateway_that_its_hosts_say_lacks_its_plan_is_an_alarm() {
+    assert_eq!(alarms_for(poletop_protocol::report::LACKS_ITS_PLAN), ["plan bus/f1b1"]);
+}
+
 fn alarms_for(why: &str) -> Vec<String> {
     let sites = json!({"revision": 1, "refresh_ms": 0, "sites": [{
         "name": "p1", "state": "home", "home_answers": true, "hosts": [], "latest_revision": 1, "silent_neighbours": [],

@@ -62,10 +62,10 @@ fn a_minute_is_explained_in_lots_as_it_would_be_on_the_whole_grid_and_after_a_fa
     };
     let (mut grid, mut deployed) = (grid(), deployed(BY_FEEDER, &grid()).with_facts(2, ceiling()).unwrap());
     let in_lots = setpoints(&deployed);
-    assert!(deployed.references.par_iter().len() > 1);
+    assert!(deployed.programs[0].references.par_iter().len() > 1);
     grid.sheets.extend(ceiling().sheets);
-    deployed.references = References::default().then(&deployed.program, &grid, usize::MAX).unwrap();
-    assert!(deployed.references.par_iter().len() == 1 && in_lots == setpoints(&deployed));
+    deployed.programs[0].references = References::default().then(&deployed.program, &grid, usize::MAX).unwrap();
+    assert!(deployed.programs[0].references.par_iter().len() == 1 && in_lots == setpoints(&deployed));
     assert_eq!([0, 14].map(|at| in_lots[at].rule_value), [Some(2.00002), Some(0.5)]);
     assert_eq!(in_lots[10].cause.as_deref(), Some("the voltage of b11 was missing"));
     assert!(in_lots[1_010].cause.as_ref().unwrap().contains("bus/b1011 has no record"));
@@ -75,7 +75,7 @@ fn a_minute_is_explained_in_lots_as_it_would_be_on_the_whole_grid_and_after_a_fa
 fn a_fact_has_only_its_own_lot_prepared_again() {
     let before = deployed(BY_FEEDER, &grid());
     let after = before.with_facts(2, ceiling()).unwrap();
-    let pairs = before.references.par_iter().zip(after.references.par_iter());
+    let pairs = before.programs[0].references.par_iter().zip(after.programs[0].references.par_iter());
     assert!(pairs.len() > 1 && pairs.filter(|&(old, new)| !std::ptr::eq(old, new)).count() == 1);
 }
 

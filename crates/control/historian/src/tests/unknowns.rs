@@ -23,7 +23,12 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool, bool)> {
         let mut findings = Findings::default();
         findings.of_feeders(&deployed, &feeders::figures(&deployed, &devices));
         findings.of_unread_voltages(&deployed, &unread, &Phases::default());
-        findings.of_view(&deployed, deployed.program.relation_named("sagging").unwrap(), &rows, &unread);
+        findings.of_view(
+            &deployed,
+            (&deployed.programs[0], deployed.program.relation_named("sagging").unwrap()),
+            &rows,
+            &unread,
+        );
         book.review(now_ms, &findings).unwrap();
         if now_ms == 3_000 {
             let ids = book.alarms().iter().map(|alarm| alarm.id).collect();
@@ -229,7 +234,7 @@ fn a_rank_that_is_too_large_to_run_is_an_alarm_and_stops_no_other() {
     let rows = Rows { table: table("sagging", "bus,pu", &["f1b2,0.88"]), ..Rows::default() };
     let sagging = deployed.program.relation_named("sagging").unwrap();
     findings.of_rules_left_out(&deployed);
-    findings.of_view(&deployed, sagging, &rows, &Unread::default());
+    findings.of_view(&deployed, (&deployed.programs[0], sagging), &rows, &Unread::default());
     let [(unknown, _), (sagging, _)] = &findings.present[..] else { panic!("there are not two alarms") };
     assert!(["unknown", "early", "rank"].iter().all(|it| unknown.message.contains(it)), "{}", unknown.message);
     assert!(!unknown.message.contains("sagging") && sagging.key == ["program", "sagging", "f1b2"]);

@@ -16,6 +16,9 @@ pub struct Preview {
     pub refusal: Option<String>,
     /// The change in the program's text, as the lines of a unified diff.
     pub diff: Vec<String>,
+    /// The programs that it would remove, whose texts are not in that.
+    #[serde(default)]
+    pub removed: Vec<String>,
     /// The files of the grid model that would differ.
     pub grid_files: Vec<String>,
     pub outputs: Vec<Effect>,

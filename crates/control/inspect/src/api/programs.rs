@@ -1,6 +1,9 @@
 //! Programs that are not in force: old ones, drafts, and the shadow.
 
+use std::collections::BTreeMap;
+
 use poletop_keeper::{Deployed, ProgramText};
+use poletop_plan::ProgramName;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -10,10 +13,29 @@ use super::{Freshness, Source};
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Deploys {
     pub revision: u64,
+    /// Of any program or of the grid model. Each names the files of all that were then in force.
     pub deploys: Vec<Deployed>,
     /// The revisions of those that changed the grid model.
     #[serde(default)]
     pub new_grids: Vec<u64>,
+    /// Each program's own, which go back further.
+    #[serde(default)]
+    pub editions: Vec<Edition>,
+}
+
+/// One deploy of one program.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Edition {
+    pub program: String,
+    /// Of its file. `None` if it removed the program.
+    pub name: Option<String>,
+    pub revision: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Texts {
+    /// By name.
+    pub programs: BTreeMap<String, ProgramText>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -29,6 +51,9 @@ pub struct Draft {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Checked {
+    /// The name of the program that it would replace.
+    #[serde(default)]
+    pub program: String,
     /// There is no error, though there may be warnings.
     pub accepted: bool,
     /// Each has `severity`, `title`, `help`, and `labels` and `fixes` with `file`, `line`, `column`, `end_line`,
@@ -50,6 +75,9 @@ pub struct Checked {
 pub struct ShadowQuery {
     /// List at most this many differences [default: 100].
     pub most: Option<usize>,
+    /// Whose shadow [default: the only one, or else that of `main`].
+    #[param(value_type = Option<String>)]
+    pub program: Option<ProgramName>,
 }
 
 /// Both programs are run on the same live readings, so each difference is due to the program alone.
@@ -59,6 +87,10 @@ pub struct Comparison {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub not_current: Option<String>,
     pub revision: u64,
+    /// The name of the program whose shadow it is. All others run on both sides.
+    #[serde(default)]
+    pub program: String,
+    /// The file that it would replace. It is empty for a new program.
     pub in_force: String,
     pub shadow: String,
     /// Of the shadow program that was compared. `promote` takes it.
@@ -67,7 +99,7 @@ pub struct Comparison {
     /// The largest first.
     pub differences: Vec<Difference>,
     /// Readings that the shadow program wants and did not get, by input.
-    pub missing_readings: std::collections::BTreeMap<String, usize>,
+    pub missing_readings: BTreeMap<String, usize>,
     pub freshness: Freshness,
 }
 

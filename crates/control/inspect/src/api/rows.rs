@@ -31,6 +31,7 @@ pub struct Relations {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Relation {
+    /// A view or a state of a named program has that name in front, as in `thermal.ahead`.
     pub name: String,
     /// `table`, `fact`, `input`, `state`, `output`, `view` or `alarm`.
     pub kind: String,

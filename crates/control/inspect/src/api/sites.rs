@@ -141,7 +141,7 @@ impl Trouble {
     }
 
     pub fn is_of_a_lacking_part(&self) -> bool {
-        self.why == poletop_protocol::report::LACKS_A_PART
+        [poletop_protocol::report::LACKS_A_PART, poletop_protocol::report::LACKS_ITS_PLAN].contains(&&*self.why)
     }
 
     pub fn is_of_a_lost_save(&self) -> bool {

@@ -12,6 +12,7 @@ pub struct Why {
     pub not_current: Option<String>,
     /// The keepers' newest.
     pub revision: u64,
+    /// The file of `main`, or with no such program that of the first.
     pub program: String,
     pub device: String,
     /// One for each output and state that has this device.
@@ -25,6 +26,9 @@ pub struct Why {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Account {
     pub output: String,
+    /// The name of the program that it is about. Where several set the output, it is the one whose claim has won.
+    #[serde(default)]
+    pub program: Option<String>,
     pub site: String,
     /// The host whose answer it was, or else the one that serves the site.
     pub holder: Option<String>,
@@ -52,18 +56,27 @@ pub struct Account {
     /// Those that its gateway has for it. `reason` and `command` are as the rules gave them, before these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub overrides: Vec<Bound>,
-    /// The claim that has won, if the output has a fail-safe and has been written.
+    /// This program's, if the output has a fail-safe and has been written.
     #[serde(default)]
     pub claim: Option<Claim>,
     /// A command that the rules give, and that its gateway has not put in force.
     #[serde(default)]
     pub held_back: Option<HeldBack>,
+    /// The same for each other program that sets the output.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(no_recursion)]
+    pub others: Vec<Account>,
 }
 
 /// What a program asks of an output, before any override.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Claim {
-    /// `None` if it asks for the fail-safe, or its lease has ended.
+    #[serde(default)]
+    pub has_won: bool,
+    /// It leaves the device to the other programs.
+    #[serde(default)]
+    pub abstains: bool,
+    /// `None` if it abstains, asks for the fail-safe, or its lease has ended.
     pub value: Option<f64>,
     pub failsafe: f64,
     /// What is left of its lease.
@@ -115,7 +128,8 @@ pub enum Source {
     Failsafe,
     /// The lease ran out, and the device went to its fail-safe by itself.
     Lapsed,
-    /// Its gateway is not heard, or has only just started. Unless a host that is cut off serves it, it is at its fail-safe.
+    /// Its gateway is not heard, or has only just started. Unless a host that is cut off serves it, it is at its fail-safe
+    /// once its lease has ended. Under a lease of over 2 s no value is given.
     Presumed,
     /// Its gateway's driver cannot reach the device, or the device does not take the value.
     Unwritten,
@@ -163,6 +177,8 @@ pub enum Reason {
     HeldBack,
     /// No rule gives it a value.
     NoCandidate,
+    /// No rule gives it a value, and the program is declared to abstain then.
+    Abstains,
     /// Rules give it different values, and the output has no `take`.
     Conflict { candidates: Vec<Candidate> },
     /// No fresh answer reaches the gateway. `silent` are the sites of its scope that are not heard.
@@ -192,10 +208,10 @@ pub struct Candidate {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rule {
-    /// Counts from 1.
-    /// Only for a rule in a file that the program names with `use`.
+    /// Left out for a rule in the first file of `main`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub file: Option<String>,
+    /// Counts from 1.
     pub line: usize,
     pub text: String,
 }

@@ -84,9 +84,7 @@ fn an_inverter_that_ignores_its_limit_one_with_no_meter_and_a_dark_gateway_are_i
 fn a_question_about_one_feeder_runs_the_reference_on_that_feeder_alone() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     let (inspector, now) = (&village.inspector, &village.snapshot);
-    // This snapshot has no content, so whatever needs the whole grid now fails.
-    crate::lock(&inspector.world).take();
-    assert!(inspector.rows(now, "total", None).is_err());
+    crate::lock(&inspector.worlds).clear();
 
     let rows = until(|| inspector.rows(now, "total", Some("f2\nf9")).unwrap(), |rows| rows.doubtful.is_empty());
     let model = inspector.model(now, &ModelQuery { feeder_of: Some("F2I1".into()), ..ModelQuery::default() }).unwrap();
@@ -95,6 +93,10 @@ fn a_question_about_one_feeder_runs_the_reference_on_that_feeder_alone() {
     assert!((total - count("bus") as f64).abs() < 0.5 && rows.bad_keys[0].why.contains("no feeder `f9`"));
     assert_eq!(inspector.devices(now, Some("feeder:f2"), false).unwrap().setpoints[0].rows.len(), count("inverter"));
     village.why("limit", "f2i1", |account| account.readings.len() == count("bus"));
+
+    assert!(crate::lock(&inspector.worlds).is_empty(), "the whole grid has been prepared");
+    inspector.rows(now, "total", None).unwrap();
+    assert_eq!(crate::lock(&inspector.worlds).len(), 1);
 }
 
 #[test]

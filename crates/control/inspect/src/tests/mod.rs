@@ -120,6 +120,15 @@ fn a_silent_gateway_is_named_and_its_devices_are_counted_as_in_failsafe() {
 }
 
 #[test]
+fn no_value_is_presumed_of_a_silent_gateway_under_a_long_lease() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM} lease 60 s."));
+    village.cut_off(&["bus/f1b5"]);
+    let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::GatewaySilent));
+    assert!(account.setpoint.is_none(), "{:?}", account.setpoint);
+    assert_eq!(village.row("limit", "f1i11"), ["", "presumed"]);
+}
+
+#[test]
 fn a_presumed_fail_safe_is_within_its_overrides() {
     let mut village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     village.cut_off(&["bus/f1b5"]);
@@ -527,7 +536,14 @@ fn the_effect_on_a_device_that_moves_is_known_only_if_its_new_gateway_is_heard()
         let buses = poletop_language::Sheet::parse("bus.csv".to_owned(), buses.collect::<String>()).unwrap();
         grid.sheets.insert("bus".to_owned(), buses.into());
         let other = crate::world::Prepared::on(program, &grid).unwrap();
-        Vec::from_iter(village.inspector.compare(&world, &other).unseen.into_iter().map(|(_, device)| device))
+        Vec::from_iter(
+            village
+                .inspector
+                .compare(&world, [vec![&world.in_force], vec![&other]])
+                .unseen
+                .into_iter()
+                .map(|(_, device)| device),
+        )
     };
     until(|| unseen_if_f1b1_is_behind(""), Vec::is_empty);
     until(|| unseen_if_f1b1_is_behind("absent"), |unseen| *unseen == ["f1i0"]);
@@ -546,7 +562,10 @@ fn a_state_is_compared_as_its_gateway_would_have_it_under_the_other_program() {
     for (columns, rest, limit) in [("x: 3..5 starts 4", "", 2.0), ("x: 0..5 starts 1, y: 0..1 starts 0", ", 0", 4.0)] {
         let (program, grid, _) = rig::compile(&rules(columns, rest), poletop_plan::Revision(2));
         let other = crate::world::Prepared::on(program, &grid).unwrap();
-        let pair = || village.inspector.compare(&world, &other).pairs[&("limit".to_owned(), "f1i0".to_owned())];
+        let pair = || {
+            village.inspector.compare(&world, [vec![&world.in_force], vec![&other]]).pairs
+                [&("limit".to_owned(), "f1i0".to_owned())]
+        };
         until(pair, |pair| pair.map(|it| it.map(|it| it.value)) == [Some(5.0), Some(limit)]);
     }
 }

@@ -167,9 +167,9 @@ impl Village {
 
 fn show(inspector: &Inspector, revision: Revision, program: Program, grid: Grid, slices: Vec<Slice>) {
     let sealed = slices.iter().map(|slice| slice.seal(|_| Vec::new())).collect();
-    let atlas = Arc::new(crate::atlas::Atlas::new(revision, program.clone(), grid.clone(), sealed));
+    let atlas = Arc::new(crate::atlas::Atlas::new(revision, program.clone().into(), grid.clone(), sealed));
     *lock(&inspector.atlas) = Some(atlas.clone());
-    *lock(&inspector.world) = Some(Arc::new(World::new(atlas, program, grid).unwrap()));
+    *lock(&inspector.worlds) = vec![Arc::new(World::new(atlas, program, grid).unwrap())];
 }
 
 pub fn compile(rules: &str, revision: Revision) -> (Program, Grid, Vec<Slice>) {

@@ -126,9 +126,7 @@ impl Keeper {
         let Some(plan) = waiting.front().or(given.as_ref().filter(is_behind).map(|(plan, _)| plan)) else {
             return false;
         };
-        // What was noted for a plan while it waited has gone out with it.
-        let is_news = |saves: &Saves| !waiting.is_empty() || saves.numbering.number == ledger.numbering.number;
-        match self.saves_with(plan.revision).filter(is_news) {
+        match self.saves_with(plan.revision) {
             Some(saves) => self.begin_issuing(saves),
             None if waiting.len() > 1 => self.pass_over_a_plan(),
             None => return false,
@@ -146,9 +144,11 @@ impl Keeper {
     }
 
     fn begin_issuing(&mut self, saves: Saves) {
-        let Issuing { waiting, issuer, given, starts, .. } = &mut self.desk.issuing;
+        let Issuing { waiting, issuer, given, starts, saves: noted } = &mut self.desk.issuing;
         let (new, before, start) = (waiting.pop_front(), given.clone(), *starts);
         let plan = new.clone().or(before.clone().map(|(plan, _)| plan)).expect("there is a plan to issue");
+        // They go out once. Otherwise a keeper that is not sure of its later saves would issue these for ever.
+        noted.remove(&plan.revision);
         let (mut issuer, number) = (issuer.take().expect("no chore has it"), saves.numbering.number);
         let sites = match &before {
             Some((old, old_number)) if *old_number == number => changed_keys(&old.sealed, &plan.sealed).count(),
@@ -175,5 +175,35 @@ impl Keeper {
                 keeper.keep_cut(cut);
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use poletop_plan::Contact;
+
+    use super::*;
+    use crate::{Config, Instant};
+
+    #[test]
+    fn a_keeper_that_is_not_sure_of_its_later_saves_issues_those_that_it_has_noted_only_once() {
+        let keepers = vec![Contact { name: "k".into(), address: "".into() }];
+        let config = Config {
+            name: "k".into(),
+            boot: 1,
+            keepers,
+            seal: Arc::new(|_| Vec::new()),
+            signer: Box::new(|_, _| None),
+        };
+        let mut keeper = Keeper::new(Instant(0), Duration::ZERO, config, Vec::new());
+        let (revision, (sealed, touched)) = (keeper.ledger().content.planned, Default::default());
+        keeper.desk.issuing.add(Handout { revision, sealed, push: false, is_whole: true, touched });
+        keeper.note_saves_to_issue();
+        // A schedule is saved, and is not known to be committed.
+        let ledger = &mut keeper.outside.as_mut().unwrap().remnant;
+        (ledger.revision.0, ledger.numbering.number) = (ledger.revision.0 + 1, ledger.numbering.number + 1);
+        assert_eq!((0..10).take_while(|_| keeper.issue()).count(), 1);
     }
 }

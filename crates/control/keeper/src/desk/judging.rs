@@ -8,8 +8,9 @@ use super::Purpose;
 use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
+use crate::target::Target;
 use crate::text::shortened;
-use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket, signing_again};
+use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket, remits, signing_again};
 
 /// Of a record's description. Its statement has the whole change.
 const WHAT_BYTES: usize = 1_000;
@@ -73,7 +74,9 @@ impl Keeper {
         } else if self.is_by_a_retired_key(&request.signature, &self.ahead().content) {
             Some(RetiredKeys::refusal(&request.operator))
         } else {
-            self.ahead().content.bars(&request.operator)
+            let (content, has_a_loss) = (&self.ahead().content, self.lost_up_to().is_some());
+            let beyond_the_key = || remits::objection(request.remit.as_ref()?, &request.change, content, has_a_loss);
+            content.bars(&request.operator).or_else(beyond_the_key)
         }
     }
 
@@ -174,7 +177,7 @@ impl Keeper {
     }
 
     pub(super) fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {
-        let Request { id, change, operator, signature } = request;
+        let Request { id, change, operator, signature, .. } = request;
         let record =
             Record { operator, signature, statement: change.statement(&id), ..self.record(self.describe(&change)) };
         (Some((ticket, id)), record)
@@ -187,7 +190,8 @@ impl Keeper {
             Change::Delete { relation, row, .. } if !has_layers(relation.as_str()) => {
                 Change::delete(relation.clone(), row.clone()).to_string()
             }
-            _ => change.to_string(),
+            Change::Restore { .. } => change.to_string(),
+            _ => change.in_words(&Target::of(change, &self.ahead().content).unwrap_or_default().programs),
         }
     }
 
@@ -205,6 +209,7 @@ impl Keeper {
             slices,
             warnings,
             warned,
+            left,
             unfit: _,
             is_afresh: _,
             gained_by_overrides: _,
@@ -221,7 +226,7 @@ impl Keeper {
         }
         let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
         let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
-        let saving = Saving { roster, changes, lineage, keepers, warned };
+        let saving = Saving { roster, changes, lineage, keepers, warned, left };
         self.propose_for(answers, Step::Save(Box::new(saving)), slices);
     }
 

@@ -27,6 +27,8 @@ pub struct Reads {
     begun: BTreeMap<[u8; 8], Reader>,
     /// As a follower: the read that waits for its leader's answer, with that leader and the question's number.
     following: Option<(Ticket, NodeId, u64)>,
+    /// The board's last question from before this keeper led. Its term's first entry, once committed, shows that it has led since.
+    before_office: Option<u64>,
 }
 
 impl Keeper {
@@ -64,9 +66,11 @@ impl Keeper {
 
     /// The `Question` of the controller on this board. Only a leader replies, and the controller goes on asking.
     pub fn handle_question(&mut self, number: u64) {
-        let Reads { waiting, begun, .. } = &mut self.desk.reads;
+        let Reads { waiting, begun, before_office, .. } = &mut self.desk.reads;
         let is_its = |reader: &Reader| matches!(reader, Reader::Board(_));
-        if self.desk.office.is_some() && begun.values().filter(|it| is_its(it)).count() < MOST_FOR_THE_BOARD {
+        if self.desk.office.is_none() {
+            *before_office = Some(number);
+        } else if begun.values().filter(|it| is_its(it)).count() < MOST_FOR_THE_BOARD {
             waiting.retain(|reader| !is_its(reader));
             waiting.push(Reader::Board(number));
         }
@@ -83,6 +87,10 @@ impl Keeper {
     pub(super) fn begin_read(&mut self) -> bool {
         // A loss is logged before anyone is shown a ledger that lacks what was saved.
         let can_read = self.is_in_office() && !self.lacks_what_was_seen();
+        if let Some(question) = self.desk.reads.before_office.take_if(|_| can_read) {
+            self.begin_vouching(question);
+            return true;
+        }
         let Some(reader) = self.desk.reads.waiting.pop_if(|_| can_read) else { return false };
         let number = self.random.u64(..).to_le_bytes();
         self.desk.reads.begun.insert(number, reader);
@@ -102,7 +110,8 @@ impl Keeper {
     }
 
     pub(super) fn turn_reads_away(&mut self) {
-        let Reads { waiting, begun, following } = std::mem::take(&mut self.desk.reads);
+        let Reads { waiting, begun, following, before_office } = std::mem::take(&mut self.desk.reads);
+        self.desk.reads.before_office = before_office;
         for reader in begun.into_values().chain(waiting).chain(following.map(|(ticket, ..)| Reader::Own(ticket))) {
             if let Reader::Own(ticket) = reader {
                 self.actions.push_back(Action::Read { ticket, result: Err(self.unavailable()) });

@@ -50,7 +50,7 @@ impl Keeper {
         self.alarm_of_lost_schedules()?;
         let is_meant = match change {
             Change::Schedule { drops_lost, beneath, .. } => *drops_lost || *beneath,
-            Change::ClearSchedule { relation } => self.ahead().content.program().is_none_or(|program| {
+            Change::ClearSchedule { relation } => self.ahead().content.overview().is_none_or(|program| {
                 program.relations.iter().all(|it| it.role != poletop_language::Role::Schedule || it.name == *relation)
             }),
             _ => true,
@@ -90,11 +90,11 @@ impl Keeper {
 }
 
 impl Record {
-    /// Whether it is of a change to the program, the grid model, the facts or the shadow.
+    /// Whether it is of a change to a program, the grid model, the facts or a shadow.
     pub fn is_undone_by_a_restore(&self) -> bool {
         serde_json::from_str::<(String, Change)>(&self.statement).is_ok_and(|(_, change)| {
             let is_of_the_content = change.is_of_a_fact() || change.is_shadow() || change.terms().is_some();
-            is_of_the_content || matches!(change, Change::PutFile { .. } | Change::Drop)
+            is_of_the_content || matches!(change, Change::PutFile { .. } | Change::Drop { .. })
         })
     }
 }

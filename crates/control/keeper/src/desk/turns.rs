@@ -51,7 +51,7 @@ impl Keeper {
     pub(super) fn awaits_its_turn(&self, save: Revision) -> bool {
         let remembers = |it: &Relation| matches!(it.role, Role::Hold | Role::State { .. });
         self.desk.turns.begun < self.desk.publishing.revision_to_begin(save)
-            && self.ahead().content.program().is_some_and(|program| program.relations.iter().any(remembers))
+            && self.ahead().content.overview().is_some_and(|program| program.relations.iter().any(remembers))
     }
 
     fn would_hide_a_save(&self, change: &Change) -> bool {

@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
 use poletop_plan::write::Delivery;
-use poletop_plan::{Contact, KeyGeneration, Revision, SignedRevocation};
+use poletop_plan::{Contact, KeyGeneration, ProgramName, Revision, SignedRevocation};
 
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
-use crate::ledger::{Content, Deploy, Edit, Fact, GridModel};
+use crate::ledger::{Content, Edit, Fact, GridModel, NewTexts, listed};
 use crate::overrides::Outline;
-use crate::{Change, ProgramText, Request, signing_again, spell};
+use crate::target::Target;
+use crate::{Change, ProgramText, Request, remits, signing_again, spell};
 
 /// How a delete names the grid model's own row.
 const OF_THE_MODEL: Revision = Revision(0);
+const MOST_SHADOWS: usize = 32;
+const NO_SHADOW: &str = "there is no shadow program";
 
 pub struct Judge<'a> {
     pub content: &'a Content,
@@ -27,11 +30,17 @@ pub struct Judge<'a> {
 
 impl Judge<'_> {
     pub fn decide(&self, request: Request) -> Result<Edit, Diagnostics> {
-        let Some(Terms { leave, based_on, shelve }) = request.change.terms() else { return self.edit_for(request) };
+        let target = Target::of(&request.change, self.content).map_err(Diagnostic::error)?;
+        let Some(Terms { leave, based_on, shelve }) = request.change.terms() else {
+            return self.edit_for(request, target);
+        };
         if let Some(base) = based_on {
-            self.check_base(base)?;
+            self.check_base(base, target.clone())?;
         }
-        let edit = self.edit_for(request)?;
+        let (is_limited, edit) = (request.remit.is_some(), self.edit_for(request, target)?);
+        if is_limited {
+            remits::check_topology(self.content, &edit, self.revision)?;
+        }
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::stranding::check(self.content, &deploy, self.revision)?;
@@ -39,34 +48,44 @@ impl Judge<'_> {
         super::moving::note_moves(self.content, deploy, self.revision)
     }
 
-    /// A change that was made from an earlier program or grid model would undo what has been deployed since.
-    pub(super) fn check_base(&self, base: Revision) -> Result<(), Diagnostics> {
+    /// A change that was made from an earlier text or grid model would undo what has been deployed of that since.
+    fn check_base(&self, base: Revision, target: Target) -> Result<(), Diagnostics> {
         if base >= self.revision {
             return refuse(format!("this was made from revision {base}, and there is no such revision yet"));
         }
-        let Some(newer) = self.content.deploys_but_for_patches().next().filter(|deploy| deploy.revision > base) else {
-            return Ok(());
-        };
-        let (name, revision) = (&newer.program.name, newer.revision);
+        let target = target.widened(self.content);
+        let Some(revision) = target.last_deploy(self.content).filter(|&last| last > base) else { return Ok(()) };
+        let text = target.programs.iter().find_map(|name| self.content.programs.text_of(name));
+        let what = text.map_or("it has been as it is".to_owned(), |text| format!("{} is in force", text.name));
         let title = format!("this was made from revision {base}, and another deploy was saved meanwhile");
-        let help =
-            format!("{name} is in force since revision {revision}: see who deployed it in the history, and look again");
+        let help = format!("{what} since revision {revision}: see who deployed it in the history, and look again");
         Err(Diagnostic::error(title).help(help).into())
     }
 
-    fn edit_for(&self, Request { id, change, signature, operator: author }: Request) -> Result<Edit, Diagnostics> {
-        let content = self.content;
+    fn edit_for(&self, request: Request, target: Target) -> Result<Edit, Diagnostics> {
+        let (content, Request { id, change, signature, operator: author, .. }) = (self.content, request);
         match change {
+            Change::Deploy { program: None, beside, .. } if !beside.is_empty() => refuse("`beside` needs a `program`"),
             Change::Deploy { program: None, grid: None, .. } => {
                 refuse("a deploy needs a program, a grid model, or both")
             }
-            Change::Deploy { program, grid, .. } => {
-                program.iter().try_for_each(|program| self.refuse_hazards(program))?;
-                let program = program.map(Arc::new).or(content.deploys.last().map(|deploy| deploy.program.clone()));
-                let Some(program) = program else { return refuse("the first deploy needs a program") };
+            Change::Deploy { program: None, .. } if content.deploys.is_empty() => {
+                refuse("the first deploy needs a program")
+            }
+            Change::Deploy { program, beside, grid, .. } => {
+                let mut programs = NewTexts::new();
+                for text in program.into_iter().chain(beside) {
+                    self.check_alone(&text)?;
+                    if let Some(Some(other)) = programs.insert(text.program(), Some(Arc::new(text))) {
+                        return refuse(format!(
+                            "two of these are the program {}: give each a `program` line",
+                            other.program()
+                        ));
+                    }
+                }
                 Ok(match (content.model(), grid) {
-                    (Some(old), Some(new)) => Edit::Remodel { program, patch: Arc::new(old.patch_to_texts(&new)) },
-                    (_, files) => Edit::Deploy { program, model: files.map(GridModel::new).map(Arc::new) },
+                    (Some(old), Some(new)) => Edit::Remodel { programs, patch: Arc::new(old.patch_to_texts(&new)) },
+                    (_, files) => Edit::Deploy { programs, model: files.map(GridModel::new).map(Arc::new) },
                 })
             }
             Change::PatchGrid { put, delete, .. } => super::patching::patch(content, &put, &delete, self.revision),
@@ -105,15 +124,22 @@ impl Judge<'_> {
             Change::Delete { relation, row, revision, all } => {
                 self.delete(relation, &row, revision.map(Revision), all, author)
             }
-            Change::Rollback { to, .. } => self.roll_back(to.map(Revision)),
+            Change::Rollback { to: Some(to), .. } if to >= self.revision.0 => {
+                refuse(format!("there is no revision {to} yet"))
+            }
+            Change::Rollback { to, .. } => super::returning::roll_back(content, &target, to.map(Revision)),
+            Change::Remove { program, .. } => super::returning::remove(content, &program),
             Change::Restore { .. } => refuse("a restore has no preview"),
             Change::Shadow { program } => {
-                self.refuse_hazards(&program)?;
-                Ok(Edit::Shadow(Some(Arc::new(program))))
+                self.check_alone(&program)?;
+                let shadows = &content.programs.shadows;
+                if shadows.len() >= MOST_SHADOWS && !shadows.contains_key(&program.program()) {
+                    return refuse(format!("{MOST_SHADOWS} programs have shadows, which is the most: drop one"));
+                }
+                Ok(Edit::Shadow(program.program(), Some(Arc::new(program))))
             }
-            Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
-            Change::Promote { fingerprint, .. } => self.promote(&fingerprint),
-            Change::Drop => Ok(Edit::Shadow(None)),
+            Change::Promote { .. } => self.shadow_of(target).map(Edit::Promote).map_err(|_| self.not_reviewed()),
+            Change::Drop { .. } => Ok(Edit::Shadow(self.shadow_of(target)?, None)),
             Change::ReplaceKeeper { old, new } => self.replace_keeper(&old, &new),
             Change::Revoke { controller } => {
                 self.revoke(SignedRevocation { name: controller, request: id, signature, below: None })
@@ -138,10 +164,10 @@ impl Judge<'_> {
         }
     }
 
-    /// The program in force may be deployed again, as with a new grid model.
-    fn refuse_hazards(&self, ProgramText { name, text }: &ProgramText) -> Result<(), Diagnostics> {
-        if self.content.deploys.last().is_none_or(|deploy| deploy.program.text != *text) {
-            poletop_language::check(name, text)?.refusing_hazards()?;
+    /// A text that is in force may be deployed again whatever its hazards, as with a new grid model.
+    fn check_alone(&self, new: &ProgramText) -> Result<(), Diagnostics> {
+        if self.content.programs.text_of(&new.program()).is_none_or(|in_force| in_force.text != new.text) {
+            new.checked()?.refusing_hazards()?;
         }
         Ok(())
     }
@@ -211,8 +237,7 @@ impl Judge<'_> {
         // Each with the cell that was typed for it, spelt as the last program to have it in its key would.
         let mut key =
             NamedRow::from_iter(of_facts.filter_map(|it| Some((it.clone(), spelt(None, &it, typed.get(&it)?)))));
-        for deploy in &content.deploys {
-            let Ok(program) = deploy.checked() else { continue };
+        for program in content.programs.each_checked() {
             let declared = declared_facts(&program).filter(|fact| fact.name == *name);
             key.extend(declared.flat_map(|fact| key_of(fact, typed)));
         }
@@ -225,46 +250,29 @@ impl Judge<'_> {
         Ok(key)
     }
 
-    /// The role `operate` may replace the shadow at any time, and must not get its own program into force that way.
-    fn promote(&self, reviewed: &str) -> Result<Edit, Diagnostics> {
-        match &self.content.shadow {
-            Some((revision, shadow)) if shadow.fingerprint() != reviewed => {
-                let name = &shadow.name;
-                let title = format!(
-                    "the shadow program is not the one that you named: it is {name}, since revision {revision}"
-                );
-                Err(Diagnostic::error(title)
-                    .help("see who stored it in `poletop history`, and review it with `poletop shadow`")
-                    .into())
+    /// The name of the target's program, if that has a shadow.
+    fn shadow_of(&self, mut target: Target) -> Result<ProgramName, Diagnostics> {
+        let shadows = &self.content.programs.shadows;
+        match target.programs.pop() {
+            Some(name) if shadows.contains_key(&name) => Ok(name),
+            Some(name) if !shadows.is_empty() => {
+                let help = format!("name one that has with --program: {}", listed(shadows.keys()));
+                Err(Diagnostic::error(format!("the program {name} has no shadow")).help(help).into())
             }
-            _ => Ok(Edit::Promote),
+            _ => refuse(NO_SHADOW),
         }
     }
 
-    fn roll_back(&self, to: Option<Revision>) -> Result<Edit, Diagnostics> {
-        let mut deploys = self.content.deploys_but_for_patches();
-        let found = match to {
-            None => deploys.nth(1),
-            Some(to) if to >= self.revision => return refuse(format!("there is no revision {to} yet")),
-            Some(to) => deploys.find(|deploy| deploy.revision <= to),
-        };
-        match (found, self.content.deploys.first()) {
-            (Some(deploy), _) => Ok(self.return_to(deploy)),
-            (None, Some(oldest)) => refuse(format!("the keepers have no deploy before revision {}", oldest.revision)),
-            (None, None) => refuse("nothing has been deployed yet"),
+    /// The role `operate` may replace a shadow at any time, and must not get its own program into force that way.
+    fn not_reviewed(&self) -> Diagnostics {
+        let shadows = self.content.programs.shadows.values();
+        let stored = Vec::from_iter(shadows.map(|it| format!("{}, since revision {}", it.text.name, it.revision)));
+        if stored.is_empty() {
+            return Diagnostic::error(NO_SHADOW).into();
         }
-    }
-
-    fn return_to(&self, deploy: &Deploy) -> Edit {
-        let (content, plain) = (self.content, Edit::Restore(deploy.revision));
-        let Some((in_force, model)) = content.model().zip(content.model_of(deploy)) else { return plain };
-        match super::undoing::with_later_patches(deploy, content) {
-            None if content.is_kept_by_all(deploy) => plain,
-            patched => {
-                let patch = Arc::new(in_force.patch_to(patched.as_ref().unwrap_or(model)));
-                Edit::Remodel { program: deploy.program.clone(), patch }
-            }
-        }
+        Diagnostic::error(format!("the shadow program is not the one that you named: it is {}", stored.join(", or ")))
+            .help("see who stored it in `poletop history`, and review it with `poletop shadow`")
+            .into()
     }
 
     fn replace_keeper(&self, old: &str, new: &str) -> Result<Edit, Diagnostics> {
@@ -407,6 +415,6 @@ fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Optio
     Some(sheet.cell(row, sheet.column(column)?))
 }
 
-fn refuse<T>(reason: impl Into<String>) -> Result<T, Diagnostics> {
+pub(super) fn refuse<T>(reason: impl Into<String>) -> Result<T, Diagnostics> {
     Err(Diagnostic::error(reason).into())
 }

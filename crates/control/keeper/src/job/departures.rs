@@ -4,20 +4,22 @@ use poletop_language::{Diagnostic, Program, Relation, closest, counted};
 use poletop_plan::Slice;
 
 use super::decide::has_gateway;
-use super::shelving::shelved;
+use super::shelving::{shelved, successor};
 use crate::ledger::Content;
 use crate::ledger::facts::declared_facts;
 
 pub(super) fn departures(before: &Content, after: &Content) -> Vec<Diagnostic> {
-    let (Some(old), Some(new)) = (before.program(), after.program()) else { return Vec::new() };
+    let Some(old) = before.overview() else { return Vec::new() };
     let shelved = shelved(before, after).into_iter().map(|shelved| {
-        let help = match declared_facts(&old).any(|fact| fact.name == shelved.fact) {
+        let help = match declared_facts(old).any(|fact| fact.name == shelved.fact) {
             true => "rows that were put are kept for a later program; `poletop facts` lists them",
             false => "`poletop history` lists the patches, and `poletop grid get` writes out the model in force",
         };
         Diagnostic::warning(shelved.what).help(help)
     });
-    let renamed = devices(&new).filter_map(|relation| renamed(relation, &old, &new));
+    let pairs =
+        before.programs.checked().iter().filter_map(|old| Some((old, successor(old, after.programs.checked())?)));
+    let renamed = pairs.flat_map(|(old, new)| devices(new).filter_map(move |relation| renamed(relation, old, new)));
     let cut_off = revoked_gateways_brought_back(before, after).into_iter().map(|gateway| {
         Diagnostic::warning(format!("this puts devices behind the revoked gateway {gateway}, so they will fail safe"))
             .help("deploy the grid model that has its replacement")

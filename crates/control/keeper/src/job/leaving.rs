@@ -1,10 +1,10 @@
 //! A deploy is refused if it leaves devices with nothing to write an output, unless the operator has said how to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::leave::{self, Leave, UNWRITTEN};
-use poletop_language::{Diagnostic, Diagnostics, Grid, Program, Relation, counted};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, Relation, Role, Take, counted};
 use poletop_plan::Revision;
 
 use super::compile;
@@ -15,31 +15,51 @@ use crate::ledger::{Content, DroppedOutput, Edit, LeftDevice};
 pub(super) fn settle(before: &Content, deploy: Edit, revision: Revision, leave: &Leave) -> Result<Edit, Diagnostics> {
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
-    let ((new, new_grid), old) = (after.open()?, before.program());
-    let mut refusals: Vec<Diagnostic> = unwritable(before, old.as_ref(), &new, &new_grid, leave).collect();
-    let (mut rules, mut unwritten) = (String::new(), Vec::new());
-    if let Some(old) = &old {
-        rules = leave::rules(old, &new, leave)?;
-        for output in leave::dropped(old, &new) {
-            if leave::is_unwritten(leave, &output.name) {
-                unwritten.push(output);
-            } else if !leave.contains_key(&output.name) {
-                refusals.push(refuse_to_drop(old, output));
-            }
+    let ((new, new_grid), olds) = (after.open()?, before.programs.checked());
+    let unwritable = |program| unwritable(before, before.overview(), program, &new_grid, leave);
+    let mut refusals = Vec::from_iter(after.programs.checked().iter().flat_map(unwritable));
+    let dropping = olds.iter().find(|old| leave::dropped(old, &new).next().is_some()).or(olds.first());
+    let rules = dropping.map(|old| holding_rules(old, &after, revision, leave)).transpose()?.unwrap_or_default();
+    let mut unwritten = BTreeMap::new();
+    for (old, output) in olds.iter().flat_map(|old| leave::dropped(old, &new).map(move |output| (old, output))) {
+        if leave::is_unwritten(leave, &output.name) {
+            unwritten.insert(&output.name, (old, output));
+        } else if !leave.contains_key(&output.name) {
+            refusals.push(refuse_to_drop(old, output));
         }
     }
     if !refusals.is_empty() {
         return Err(Diagnostics(refusals));
     }
     // It may next be dropped as a `hold` output, which has no fail-safe to return to.
-    let restored = before.dropped.values().filter(|it| it.is_set_by(&new));
+    let has_every_device = |left: &DroppedOutput, program: &Program| {
+        left.is_set_by(program)
+            && (program.name.is_main() || program.output(&left.name).is_some_and(|it| it.role == Role::Hold))
+    };
+    let restored = before
+        .dropped
+        .values()
+        .filter(|it| after.programs.checked().iter().any(|program| has_every_device(it, program)));
     let mut dropped =
         Vec::from_iter(restored.map(|it| Arc::new(DroppedOutput { devices: Vec::new(), ..(**it).clone() })));
-    dropped.extend(last_failsafes(before, &unwritten, revision)?);
+    dropped.extend(last_failsafes(before, &Vec::from_iter(unwritten.into_values()), revision)?);
     if rules.is_empty() && dropped.is_empty() {
         return Ok(deploy);
     }
     Ok(Edit::Leaving { deploy: Box::new(deploy), rules, dropped })
+}
+
+/// They go in the one program that this revision deploys.
+fn holding_rules(old: &Program, after: &Content, revision: Revision, leave: &Leave) -> Result<String, Diagnostics> {
+    if leave::rules(old, &after.open()?.0, leave)?.is_empty() {
+        return Ok(String::new());
+    }
+    match Vec::from_iter(after.programs.in_force().filter(|&(_, since, _)| since == revision))[..] {
+        [(.., text)] => Ok(leave::rules(old, &text.checked()?, leave)?),
+        _ => Err(Diagnostic::error("this deploys no one program that could hold the output at a value")
+            .help(format!("first deploy a program that sets it, or leave it `{UNWRITTEN}`"))
+            .into()),
+    }
 }
 
 fn table_of<'a>(program: &'a Program, output: &Relation) -> &'a str {
@@ -83,24 +103,30 @@ fn unwritable<'a>(
 /// The values at which these outputs will stay, for their gateways and for operators.
 fn last_failsafes(
     before: &Content,
-    outputs: &[&Relation],
+    outputs: &[(&Program, &Relation)],
     since: Revision,
 ) -> Result<Vec<Arc<DroppedOutput>>, Diagnostics> {
-    let Some((program, grid)) = before.open().ok().filter(|_| !outputs.is_empty()) else { return Ok(Vec::new()) };
+    let Some((_, grid)) = before.open().ok().filter(|_| !outputs.is_empty()) else { return Ok(Vec::new()) };
     let slices = compile(before)?.slices;
-    let describe = |output: &&Relation| {
-        let (name, table) = (output.name.clone(), table_of(&program, output).to_owned());
+    let describe = |&(program, output): &(&Program, &Relation)| {
+        let (name, table) = (output.name.clone(), table_of(program, output).to_owned());
         let never_written: BTreeSet<&str> = cannot_write(&grid, &table, &name).into_iter().collect();
         let mut devices = Vec::new();
         for slice in &slices {
             let planned = slice.parts.iter().flat_map(|part| part.outputs());
             for it in planned.filter(|it| *it.name == name && !never_written.contains(&*it.device.id)) {
                 let (id, site) = (it.device.id.clone(), slice.label.site);
-                devices.extend(it.kind.failsafe().map(|failsafe| LeftDevice { id, site, failsafe }));
+                devices.extend(it.kind.failsafe().map(|failsafe| LeftDevice { id, site, failsafe, since }));
             }
         }
+        // Where several programs had claimed a device, it stays at the tightest of their fail-safes.
+        let is_max = output.kind == Kind::Output { take: Some(Take::Max) };
+        devices.sort_by(|a, b| {
+            a.id.cmp(&b.id).then(if is_max { b.failsafe.cmp(&a.failsafe) } else { a.failsafe.cmp(&b.failsafe) })
+        });
+        devices.dedup_by(|a, b| a.id == b.id);
         let columns = output.columns.iter().map(|column| column.name.clone()).collect();
         Arc::new(DroppedOutput { name, table, columns, since, stop: output.stop, devices })
     };
-    Ok(outputs.iter().map(describe).collect())
+    Ok(outputs.iter().map(describe).filter(|it| !it.devices.is_empty()).collect())
 }

@@ -8,6 +8,7 @@ mod moving;
 mod narrowing;
 mod patching;
 mod restoring;
+mod returning;
 mod sealing;
 mod sheets;
 mod shelving;
@@ -15,14 +16,16 @@ mod stopping;
 mod stranding;
 mod transfer;
 mod trial;
+mod unclaimed;
 mod undoing;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::{Options, Plan};
-use poletop_language::{Diagnostics, Grid, Model, Program};
-use poletop_plan::{Contact, OperatorRevocation, Revision, SealedSlice, Slice};
+use poletop_language::leave::is_unwritten;
+use poletop_language::{Diagnostics, Model, Program};
+use poletop_plan::{Contact, OperatorRevocation, ProgramName, Revision, SealedSlice, Slice};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
@@ -35,10 +38,11 @@ use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
 pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
-use self::trial::Trial;
 pub use self::trial::check_central_run;
+use self::trial::{Trials, is_remade};
+use self::unclaimed::Claims;
 use crate::footprint::Size;
-use crate::ledger::{Content, Edit, LineageChange, facts};
+use crate::ledger::{Content, DroppedOutput, Edit, LineageChange};
 use crate::overrides::{Outline, growth};
 use crate::signing_again::{from_hex, sign_those_of_operators};
 use crate::{Change, Request, Seal};
@@ -138,6 +142,8 @@ pub(crate) struct Product {
     pub warnings: String,
     /// For a deploy, the titles of all its warnings, old and new.
     pub warned: Vec<String>,
+    /// The devices that lose their last claims.
+    pub left: Vec<DroppedOutput>,
     /// For a deploy, the pieces that overrides will gain by it.
     pub gained_by_overrides: Size,
     /// It is a deploy that could loosen a stop, and was judged while none was in force.
@@ -202,8 +208,16 @@ impl Job {
                     sign_those_of_operators(&mut self.operator_revocations, &from_hex(signatures));
                 }
                 let must_fit = changes.iter().any(|request| request.change.must_fit());
+                let terms = changes.first().and_then(|request| request.change.terms());
                 let product = self.decide(changes).and_then(|edits| self.produce_most(&edits, planner));
-                product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
+                product.and_then(|it| {
+                    let is_unasked = |output: &&DroppedOutput| {
+                        terms.as_ref().is_some_and(|it| !is_unwritten(&it.leave, &output.name))
+                    };
+                    let mut refusals = Diagnostics(it.left.iter().filter(is_unasked).map(unclaimed::refusal).collect());
+                    refusals.0.extend(it.unfit.0.iter().filter(|_| must_fit).cloned());
+                    if refusals.is_empty() { Ok(it) } else { Err(refusals) }
+                })
             }
             Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
             Task::Replan => self.produce(&[Edit::Replan], planner),
@@ -256,44 +270,45 @@ impl Job {
         let mut content = self.after(edits);
         let mut product = Product { edits: edits.to_vec(), keepers: locate_keepers(&content)?, ..Product::default() };
         match edits {
-            [Edit::Shadow(Some(_))] => {
+            [Edit::Shadow(name, Some(_))] => {
                 // It is tried as if promoted, and the plan is thrown away.
-                content.edit(Edit::Promote, self.revision);
-                product.warnings = self.news(compile(&content)?.warnings, &content);
+                content.edit(Edit::Promote(name.clone()), self.revision);
+                let mut warnings = compile(&content)?.warnings;
+                warnings.0.extend(content.programs.linked()?.programs.warnings.0.iter().cloned());
+                product.warnings = self.news(warnings, &content);
             }
-            [Edit::Shadow(None) | Edit::Settle { .. }] => {}
+            [Edit::Shadow(_, None) | Edit::Settle { .. }] => {}
             // These must be saved even if this keeper could not compile what is in force.
             [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {
-                let ((program, model), options) = (content.open()?, options(&content));
-                let grid = planner.sheets.apply(&program, model, &content.facts)?;
-                // It can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for.
-                let is_tried = |edit: &Edit| match edit {
-                    Edit::Put(rows) => {
-                        rows.first().is_some_and(|fact| poletop_compiler::feeds_a_sort(&program, &fact.relation))
-                    }
-                    _ => edit.is_deploy() && !edit.is_rollback(),
-                };
-                let trial = edits.iter().any(is_tried).then(|| Trial::new(&program, &grid, &self.content, &content));
-                let of_a_batch = |model: &Model| {
-                    if let Some(trial) = &trial {
-                        trial.weigh(model);
-                    }
+                let claims = Claims::before(edits, [&self.content, &content], planner);
+                let ((overview, model), options) = (content.open()?, options(&content));
+                let grid = planner.sheets.apply(&overview, model, &content.facts)?;
+                let catalogue = content.programs.clone();
+                let programs = &catalogue.linked()?.programs;
+                let trials = Trials::of(edits, &grid, &self.content, &content);
+                let of_a_batch = |program: &ProgramName, model: &Model| {
+                    trials.weigh(program, model);
                     Ok(())
                 };
                 let (plan, _) = rayon::join(
-                    || planner.compiler.plan_and_check(&program, &grid, &options, &of_a_batch),
-                    || trial.as_ref().map(Trial::verdict),
+                    || planner.compiler.plan_all(programs, &grid, &options, &of_a_batch),
+                    || trials.verdict(),
                 );
-                let (plan, mut blindness) = (plan?, String::new());
-                if let Some(Err(errors)) = trial.as_ref().map(Trial::verdict) {
+                let (mut plan, mut blindness) = (plan?, String::new());
+                if let Err(errors) = trials.verdict() {
                     if !self.may_blind(edits) {
                         return Err(errors);
                     }
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
-                if stopping::could_loosen(edits, &self.content, &program) {
+                product.left = claims.map(|claims| claims.lost_in(plan, &content, &grid)).unwrap_or_default();
+                if !product.left.is_empty() {
+                    product.left.iter().for_each(|output| content.leave(output.clone()));
+                    plan = planner.compiler.plan_all(programs, &grid, &self::options(&content), &|_, _| Ok(()))?;
+                }
+                if stopping::could_loosen(edits, &self.content, programs) {
                     product.assumes_no_stop = !self.has_a_stop;
                     if !product.assumes_no_stop {
                         stopping::check(&self.content, plan)?;
@@ -322,8 +337,13 @@ impl Job {
                 }
                 product.slices = Some(sealed);
                 if edits.iter().any(Edit::is_deploy) {
-                    product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
-                    product.warnings = self.news(plan.warnings.clone(), &content);
+                    let mut warnings = plan.warnings.clone();
+                    warnings.0.extend(programs.warnings.0.iter().cloned());
+                    warnings
+                        .0
+                        .extend(plan.unclaimed(programs, &grid).0.into_iter().filter(|_| content.dropped.is_empty()));
+                    product.warned = warnings.0.iter().map(|warning| warning.title.clone()).collect();
+                    product.warnings = self.news(warnings, &content);
                 } else {
                     let mut warnings = plan.warnings.clone();
                     warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
@@ -338,7 +358,12 @@ impl Job {
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;
-                if edits.iter().any(Edit::is_rollback) && poletop_compiler::has_a_sort(&program) {
+                product
+                    .warnings
+                    .extend(product.left.iter().map(|it| format!("warning: {}\n", unclaimed::in_words(it))));
+                let is_untried =
+                    |it: &Program| poletop_compiler::has_a_sort(it) && is_remade(it, &self.content, &content);
+                if edits.iter().any(Edit::is_rollback) && programs.iter().any(is_untried) {
                     product.warnings += UNTRIED;
                 }
                 product.unfit = plan.unfit.clone();
@@ -352,7 +377,10 @@ impl Job {
     /// it may take many changes to mend that.
     fn may_blind(&self, edits: &[Edit]) -> bool {
         !edits.iter().any(Edit::is_deploy)
-            && to_compile(&self.content).is_ok_and(|(program, grid, _)| check_central_run(&program, &grid).is_err())
+            && self
+                .content
+                .open_to_run()
+                .is_ok_and(|(all, grid)| all.iter().any(|it| check_central_run(it, &grid).is_err()))
     }
 
     /// The same warnings after each change would only teach operators to ignore them.
@@ -372,14 +400,8 @@ impl Job {
 }
 
 pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
-    let (program, grid, options) = to_compile(content)?;
-    poletop_compiler::compile(&program, &grid, &options)
-}
-
-fn to_compile(content: &Content) -> Result<(Program, Grid, Options), Diagnostics> {
-    let (program, model) = content.open()?;
-    let grid = facts::apply(&program, model, &content.facts)?;
-    Ok((program, grid, options(content)))
+    let (programs, grid) = content.open_to_run()?;
+    poletop_compiler::compile_all(programs, &grid, &options(content))
 }
 
 fn options(content: &Content) -> Options {

@@ -85,7 +85,7 @@ impl Job {
         let before = if is_ahead { own } else { &*theirs.content };
         let mut base = before.clone();
         base.facts = self.still_standing(&theirs.content.facts, taken, age);
-        base.shadow = theirs.content.shadow.clone();
+        base.programs.shadows = theirs.content.programs.shadows.clone();
         let records = joined(backup.archive.into_iter().chain(theirs.records()).collect(), &self.history);
         if is_ahead && records.is_some() {
             base.add_earlier_deploys_of(&theirs.content);
@@ -98,7 +98,8 @@ impl Job {
         let last_record = Revision(theirs.revision.0.saturating_add(self.history.len() as u64));
         let revision = self.leap(&base, last_record, by_calendar)?;
         let model = &with_addresses_of(&own.keepers, model)?;
-        let deploy = Edit::Deploy { program: deploy.program.clone(), model: Some(model.clone()) };
+        let programs = before.programs.texts_to_become(&theirs.content.programs);
+        let deploy = Edit::Deploy { programs, model: Some(model.clone()) };
         let deploy = moving::note_moves(before, leaving::settle(before, deploy, revision, leave)?, revision)?;
         let mut gateways = BTreeSet::new();
         for model in before.model().into_iter().chain([&**model]) {

@@ -51,62 +51,80 @@ pub fn consent_to(mut shelved: Vec<Shelved>, allowed: &[String]) -> Result<(), D
     if shelved.is_empty() { Ok(()) } else { Err(Diagnostics(shelved.into_iter().map(refuse).collect())) }
 }
 
-/// What the new program's text takes from the rows of a fact or a schedule that has any effect.
-pub fn loss_of_effect(old: &Program, new: &Program, relation: &Relation) -> Option<String> {
-    let effect = Some(Effect::of(old, relation)).filter(|effect| !effect.is_none())?;
-    let noun = if relation.role == Role::Schedule { "schedule" } else { "fact" };
-    match new.relations.iter().find(|it| it.name == relation.name && it.noun() == relation.noun()) {
-        None => Some(format!("the program has no {noun} `{}`", relation.name)),
-        Some(successor) => effect.loss(new, &Effect::of(new, successor), noun),
-    }
+/// What a change of the programs' texts takes from the rows of a fact or a schedule that has any effect.
+pub fn loss_of_effect(old: &[Program], new: &[Program], name: &str) -> Option<String> {
+    let are_several = old.len() > 1;
+    old.iter().find_map(|old| {
+        let relation = &old.relations[old.relation_named(name)?];
+        let effect = Some(Effect::of(old, relation)).filter(|effect| !effect.is_none())?;
+        let noun = if relation.role == Role::Schedule { "schedule" } else { "fact" };
+        let loss_in =
+            |new: &Program| match new.relations.iter().find(|it| it.name == name && it.noun() == relation.noun()) {
+                None => Some(format!("the program has no {noun} `{name}`")),
+                Some(successor) => effect.loss(new, &Effect::of(new, successor), noun),
+            };
+        match successor(old, new) {
+            Some(new) if are_several => loss_in(new).map(|why| format!("in {}, {why}", old.name)),
+            Some(new) => loss_in(new),
+            // Another may have taken over from it.
+            None => new.iter().all(|it| loss_in(it).is_some()).then(|| format!("{} would be removed", old.name)),
+        }
+    })
+}
+
+pub(super) fn successor<'a>(old: &Program, new: &'a [Program]) -> Option<&'a Program> {
+    new.iter().find(|program| program.name == old.name)
 }
 
 pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
     let (Ok((old, old_model)), Ok((new, new_model))) = (before.open(), after.open()) else { return Vec::new() };
+    let (olds, news) = (before.programs.checked(), after.programs.checked());
+    let pairs = || olds.iter().filter_map(|old| Some((old, successor(old, news)?)));
     let shelved = |fact: &Relation| {
-        if Effect::of(&old, fact).is_none() {
+        if olds.iter().all(|old| Effect::of(old, fact).is_none()) {
             return None;
         }
         let successor = declared_facts(&new).find(|it| it.name == fact.name);
         let rows = || counted_on(fact, &old_model, before);
-        let (rows, why) = match loss_of_effect(&old, &new, fact) {
+        let is_obeyed = news.len() > 1 && news.iter().any(|new| !Effect::of(new, fact).is_none());
+        let (rows, why) = match loss_of_effect(olds, news, &fact.name) {
+            Some(why) if is_obeyed => return losing(fact, &rows(), "part of ", &format!(", since {why}")),
             Some(why) => (rows(), why),
             None if are_read_alike([fact, successor?], [&old_model, &new_model]) => return None,
             None => displaced(rows(), successor?, &new_model, after),
         };
-        losing(fact, &rows, &format!(", since {why}"))
+        losing(fact, &rows, "", &format!(", since {why}"))
     };
-    let narrowed = |fact: &Relation| {
-        let line_for =
-            |layer: &Layer| layer.put.as_ref().and_then(|_| narrowed_rule(&old, &new, &fact.name, &layer.row));
+    let narrowed = |fact: &Relation, (old, new): (&Program, &Program)| {
+        let line_for = |layer: &Layer| layer.put.as_ref().and_then(|_| narrowed_rule(old, new, &fact.name, &layer.row));
         let rows = Vec::from_iter(counted_on(fact, &old_model, before).into_iter().filter(|it| line_for(it).is_some()));
-        let line = line_for(rows.first()?).filter(|_| !Effect::of(&old, fact).is_none())?;
-        losing(fact, &rows, &format!(" wherever the new condition of the rule on line {line} fails"))
+        let line = line_for(rows.first()?).filter(|_| !Effect::of(old, fact).is_none())?;
+        losing(fact, &rows, "", &format!(" wherever the new condition of the rule on line {line} fails"))
     };
     declared_facts(&old)
-        .filter_map(|fact| shelved(fact).or_else(|| narrowed(fact)))
+        .filter_map(|fact| shelved(fact).or_else(|| pairs().find_map(|pair| narrowed(fact, pair))))
         .chain(super::undoing::undone(before, after))
-        .chain(loosened(&old, &new))
+        .chain(loosened(olds, news))
         .collect()
 }
 
 /// `None` if there are no rows.
-fn losing(fact: &Relation, rows: &[Layer], how: &str) -> Option<Shelved> {
+fn losing(fact: &Relation, rows: &[Layer], part: &str, how: &str) -> Option<Shelved> {
     let first = spell(&fact.name, &rows.first()?.row);
     let what = match rows.len() - 1 {
-        0 => format!("`{first}` would lose its effect{how}"),
-        more => format!("`{first}` and {} would lose their effect{how}", counted(more, "other row")),
+        0 => format!("`{first}` would lose {part}its effect{how}"),
+        more => format!("`{first}` and {} would lose {part}their effect{how}", counted(more, "other row")),
     };
     Some(Shelved { fact: fact.name.clone(), what })
 }
 
 /// The facts and schedules that would not hold a device in fail-safe, unless that is so already.
-fn loosened(old: &Program, new: &Program) -> Vec<Shelved> {
-    let [old, new] = [old, new].map(|program| {
-        let name = |relation: usize| &program.relations[relation].name;
-        BTreeSet::from_iter(
-            program.loose_restraints().into_iter().map(|(rule, it)| (name(it), name(program.rules[rule].head))),
-        )
+fn loosened(old: &[Program], new: &[Program]) -> Vec<Shelved> {
+    let [old, new] = [old, new].map(|programs| {
+        BTreeSet::from_iter(programs.iter().flat_map(|program| {
+            let name = move |relation: usize| &program.relations[relation].name;
+            program.loose_restraints().into_iter().map(move |(rule, it)| (name(it), name(program.rules[rule].head)))
+        }))
     });
     let shelved = |&(fact, output): &(&String, &String)| Shelved {
         fact: fact.clone(),

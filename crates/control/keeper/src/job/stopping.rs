@@ -3,21 +3,22 @@
 //! A stop itself says only that `limit` is 0. What it does with any other output is in the plan.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use poletop_compiler::Plan;
 use poletop_language::{Diagnostic, Diagnostics, Kind, LIMIT, Number, Program, Role, Rule, Stop};
-use poletop_plan::Output;
+use poletop_plan::{DeviceName, Output, OutputKind};
 
 use super::compile;
 use crate::ledger::{Content, Edit};
 
 /// Whether these could move an output that only its plan stops. The end of a lifetime can too, and cannot be refused.
-pub(super) fn could_loosen(edits: &[Edit], content: &Content, new: &Program) -> bool {
+pub(super) fn could_loosen(edits: &[Edit], content: &Content, new: &[Program]) -> bool {
     if !edits.iter().any(Edit::is_deploy) {
         let is_a_fact = |edit: &Edit| matches!(edit, Edit::Put(_) | Edit::Lift { .. } | Edit::Delete { .. });
-        return edits.iter().any(is_a_fact) && is_stopped_by_a_fact(new);
+        return edits.iter().any(is_a_fact) && new.iter().any(is_stopped_by_a_fact);
     }
-    let mut relations = content.program().into_iter().flat_map(|program| program.relations);
+    let mut relations = content.programs.checked().iter().flat_map(|program| &program.relations);
     relations.any(|it| it.has_setpoints() && it.role != Role::Hold && it.name != LIMIT && it.stop != Stop::Never)
         || content.dropped.values().any(|it| it.name != LIMIT && it.stop != Stop::Never)
 }
@@ -35,11 +36,10 @@ fn is_stopped_by_a_fact(program: &Program) -> bool {
 pub(super) fn check(before: &Content, plan: &Plan) -> Result<(), Diagnostics> {
     // Nothing could mend a program that this keeper cannot compile.
     let Ok(old) = compile(before) else { return Ok(()) };
-    let held = outputs(&old).filter_map(|it| Some(((&it.name, &it.device), stopped_at(it)?)));
-    let held = BTreeMap::from_iter(held);
-    for output @ Output { name, device, .. } in outputs(plan) {
-        let Some(&value) = held.get(&(name, device)) else { continue };
-        let change = match stopped_at(output) {
+    let held = stopped_outputs(&old);
+    for ((name, device), stopped_at) in stopped_outputs(plan) {
+        let Some(&Some(value)) = held.get(&(name, device)) else { continue };
+        let change = match stopped_at {
             Some(new) if (value.min(Number::ZERO)..=value.max(Number::ZERO)).contains(&new) => continue,
             Some(new) => format!("move it to {}", new.short()),
             None => "let it go".to_owned(),
@@ -51,12 +51,22 @@ pub(super) fn check(before: &Content, plan: &Plan) -> Result<(), Diagnostics> {
     Ok(())
 }
 
+/// The value at which a stop holds each, if at any. That of several programs goes by the tightest of their fail-safes.
+fn stopped_outputs(plan: &Plan) -> BTreeMap<(&Arc<str>, &DeviceName), Option<Number>> {
+    let mut tightest = BTreeMap::<_, &OutputKind>::new();
+    for Output { name, device, kind, .. } in outputs(plan) {
+        let known = tightest.entry((name, device)).or_insert(kind);
+        if let OutputKind::Leased { failsafe, take: Some(take), .. } = *kind
+            && known.failsafe().is_some_and(|other| take.prefers(failsafe, other))
+        {
+            *known = kind;
+        }
+    }
+    tightest.into_iter().map(|(port, kind)| (port, kind.stop().value(kind.failsafe()))).collect()
+}
+
 fn outputs(plan: &Plan) -> impl Iterator<Item = &Output> {
     let parts = plan.slices.iter().flat_map(|slice| &slice.parts);
     let dropped = plan.slices.iter().flat_map(|slice| slice.dropped.values().flatten()).map(|it| &it.output);
     parts.flat_map(|part| part.outputs()).chain(dropped).filter(|output| *output.name != *LIMIT)
-}
-
-fn stopped_at(output: &Output) -> Option<Number> {
-    output.kind.stop().value(output.kind.failsafe())
 }

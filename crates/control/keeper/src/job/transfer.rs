@@ -135,6 +135,7 @@ impl Transfer {
         }
         let content = Arc::make_mut(&mut self.content);
         product.edits.iter().for_each(|edit| content.edit(edit.clone(), revision));
+        product.left.iter().for_each(|output| content.leave(output.clone()));
         product.lineage.clone().apply(Arc::make_mut(&mut content.lineage));
     }
 }
@@ -152,11 +153,14 @@ impl Job {
 /// A deploy with its grid taken out, and that grid as a patch to the model in force.
 fn without_grid(task: &Task, content: &Content) -> Option<(Task, ModelPatch)> {
     let Task::Changes(requests) = task else { return None };
-    let [Request { id, change, operator, signature }] = &requests[..] else { return None };
-    let Change::Deploy { program, grid: Some(files), insist, leave, based_on, shelve } = change else { return None };
-    let (program, leave, shelve) = (program.clone(), leave.clone(), shelve.clone());
-    let change = Change::Deploy { program, grid: None, insist: *insist, leave, based_on: *based_on, shelve };
-    let request = Request { id: id.clone(), change, operator: operator.clone(), signature: signature.clone() };
+    let [Request { id, change, operator, signature, remit }] = &requests[..] else { return None };
+    let Change::Deploy { program, beside, grid: Some(files), insist, leave, based_on, shelve } = change else {
+        return None;
+    };
+    let (program, beside, leave, shelve) = (program.clone(), beside.clone(), leave.clone(), shelve.clone());
+    let change = Change::Deploy { program, beside, grid: None, insist: *insist, leave, based_on: *based_on, shelve };
+    let (operator, signature, remit) = (operator.clone(), signature.clone(), remit.clone());
+    let request = Request { id: id.clone(), change, operator, signature, remit };
     Some((Task::Changes(vec![request]), content.model()?.patch_to_texts(files)))
 }
 

@@ -8,11 +8,41 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use poletop_language::{Diagnostics, Grid, Model, Program};
+use poletop_plan::ProgramName;
 use poletop_reference::Reference;
 
-use crate::ledger::Content;
+use crate::ledger::{Content, Edit};
 
-pub(super) struct Trial<'a> {
+/// One for each program that a change could make too large.
+pub(super) struct Trials<'a>(Vec<Trial<'a>>);
+
+impl<'a> Trials<'a> {
+    /// A trial can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for, so those have none.
+    pub fn of(edits: &[Edit], grid: &'a Grid, before: &Content, after: &'a Content) -> Trials<'a> {
+        let is_tried_by = |edit: &Edit, program| match edit {
+            Edit::Put(rows) => rows.first().is_some_and(|fact| poletop_compiler::feeds_a_sort(program, &fact.relation)),
+            _ => edit.is_deploy() && !edit.is_rollback() && is_remade(program, before, after),
+        };
+        let tried = after.programs.checked().iter().filter(|it| edits.iter().any(|edit| is_tried_by(edit, it)));
+        Trials(tried.map(|program| Trial::new(program, grid, before, after)).collect())
+    }
+
+    pub fn weigh(&self, program: &ProgramName, batch: &Model) {
+        self.0.iter().filter(|trial| trial.program.name == *program).for_each(|trial| trial.weigh(batch));
+    }
+
+    pub fn verdict(&self) -> Result<(), Diagnostics> {
+        self.0.iter().try_for_each(Trial::verdict)
+    }
+}
+
+/// Whether the deploy between these is of this program, or of the grid model.
+pub(super) fn is_remade(program: &Program, before: &Content, after: &Content) -> bool {
+    let [old, new] = [before, after].map(|it| it.programs.editions_of(&program.name).last().map(|it| it.revision));
+    old != new || after.deploys.last().is_some_and(|deploy| deploy.is_of_the_grid)
+}
+
+struct Trial<'a> {
     program: &'a Program,
     grid: &'a Grid,
     needs_the_whole: AtomicBool,
@@ -20,7 +50,7 @@ pub(super) struct Trial<'a> {
 }
 
 impl<'a> Trial<'a> {
-    pub fn new(program: &'a Program, grid: &'a Grid, before: &Content, after: &Content) -> Trial<'a> {
+    fn new(program: &'a Program, grid: &'a Grid, before: &Content, after: &Content) -> Trial<'a> {
         // The limits fall with the rows, so a grid is tried again before it has lost a third of them.
         let size_class = |it: &Content| (it.model()?.grid().ok()?.row_count() as u128).pow(2).checked_ilog2();
         let needs_the_whole = poletop_compiler::has_a_sort(program) || size_class(after) < size_class(before);
@@ -28,7 +58,7 @@ impl<'a> Trial<'a> {
     }
 
     /// A relation that the batch has all of may be in every other batch too, so it earns no share.
-    pub fn weigh(&self, batch: &Model) {
+    fn weigh(&self, batch: &Model) {
         let (mut own, mut all) = (0, 0);
         for (relation, rows) in self.program.relations.iter().zip(&batch.rows) {
             let is_a_part = self.grid.sheets.get(&relation.name).is_some_and(|whole| rows.len() < whole.row_count());
@@ -42,7 +72,7 @@ impl<'a> Trial<'a> {
     }
 
     /// As far as the batches that have been weighed show.
-    pub fn verdict(&self) -> Result<(), Diagnostics> {
+    fn verdict(&self) -> Result<(), Diagnostics> {
         if !self.needs_the_whole.load(Ordering::Relaxed) {
             return Ok(());
         }

@@ -10,7 +10,7 @@ use poletop_language::{Grid, Model, NamedRow, Program, Relation, Sheet, counted}
 use poletop_plan::Revision;
 
 use super::Shelved;
-use crate::ledger::{Content, Deploy, GridModel, PatchedRow};
+use crate::ledger::{Content, Deploy, Edit, GridModel, NewTexts, PatchedRow};
 use crate::spell;
 
 pub(super) fn stored_relation<'a>(program: &'a Program, table: &str) -> Option<&'a Relation> {
@@ -75,14 +75,15 @@ fn ways_of_keying(content: &Content) -> Vec<Program> {
     let keys = |program: &Program| {
         Vec::from_iter(grid.sheets.iter().map(|(table, sheet)| sheet.key_columns(stored_relation(program, table))))
     };
-    content.deploys.iter().rev().filter_map(|deploy| deploy.checked().ok()).filter(|it| seen.insert(keys(it))).collect()
+    let all = content.overview().cloned().into_iter().chain(content.programs.each_checked().rev());
+    all.filter(|it| seen.insert(keys(it))).collect()
 }
 
-/// An earlier deploy's model with the patches since. `None` if it lacks none, or if its program could not run with them.
-pub(super) fn with_later_patches(deploy: &Deploy, content: &Content) -> Option<Arc<GridModel>> {
-    let (model, in_force, mut splices) = (content.model_of(deploy)?, content.program()?, BTreeMap::new());
+/// An earlier deploy's model with the patches since. `None` if it lacks none, or if the programs could not run with them once they have these `texts`.
+pub(super) fn with_later_patches(deploy: &Deploy, texts: &NewTexts, content: &Content) -> Option<Arc<GridModel>> {
+    let (model, in_force, mut splices) = (content.model_of(deploy)?, content.overview()?, BTreeMap::new());
     let (lacking, grid) = (
-        patches_lacking_from(model, content, &in_force, deploy.revision).filter(|it| !it.is_empty())?,
+        patches_lacking_from(model, content, in_force, deploy.revision).filter(|it| !it.is_empty())?,
         model.grid().ok()?,
     );
     for changes in lacking.chunk_by(|a, b| a.table == b.table) {
@@ -93,11 +94,14 @@ pub(super) fn with_later_patches(deploy: &Deploy, content: &Content) -> Option<A
             let records = [Vec::from_iter(sheet.header())].into_iter().chain(cells);
             Sheet::from_records(table.clone(), records).ok().filter(|it| it.row_count() > 0)
         });
-        let amendment = sheet.amendment(table, stored_relation(&in_force, table), put.as_ref(), delete.as_ref());
+        let amendment = sheet.amendment(table, stored_relation(in_force, table), put.as_ref(), delete.as_ref());
         splices.insert(table.clone(), amendment.ok()?);
     }
     let patched = model.patched_once(&model.patch_of(splices))?;
-    Model::bind(&deploy.checked().ok()?, &patched.grid().ok()?).ok().map(|_| patched)
+    let mut after = content.clone();
+    after.edit(Edit::Restore { programs: texts.clone(), model_of: None }, content.planned);
+    let grid = patched.grid().ok()?;
+    after.programs.linked().ok()?.programs.iter().all(|it| Model::bind(it, &grid).is_ok()).then_some(patched)
 }
 
 /// Each leads from a row of `model` to that row as patched.

@@ -1,14 +1,15 @@
-//! All that a plan is made from: the program, the grid model, and what operators have done to its facts.
+//! All that a plan is made from: the programs, the grid model, and what operators have done to its facts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use poletop_compiler::Lineage;
-use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
+use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program, Programs};
 use poletop_plan::kept::Drops;
-use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
+use poletop_plan::{Contact, DeviceName, ProgramName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
+use super::catalogue::{Catalogue, NewTexts, Shadow};
 use super::drops::dropped_by;
 use super::{DroppedOutput, Fact, Facts, GridModel, ModelHash, ModelPatch, Recovery, changed_keys, encoded_size};
 use crate::ProgramText;
@@ -24,15 +25,15 @@ const LINEAGE_ENTRY_BYTES: usize = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Content {
-    /// Oldest first. The last is in force.
+    /// Of any program or of the grid model, oldest first. The last has the model in force.
     pub deploys: Vec<Deploy>,
+    pub programs: Catalogue,
     pub(super) models: BTreeMap<ModelHash, Arc<GridModel>>,
     /// The last rows that patches have added to the grid model or taken from it, oldest first.
     pub patched: Arc<[PatchedRow]>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Facts,
-    pub shadow: Option<(Revision, Arc<ProgramText>)>,
-    /// By name. An entry means nothing while the program in force sets that output again.
+    /// By name. An entry means nothing for a device while some program claims that.
     pub dropped: BTreeMap<String, Arc<DroppedOutput>>,
     pub dropped_states: Drops,
     /// As operators have named them. The seats follow.
@@ -49,60 +50,43 @@ pub struct Content {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Deploy {
     pub revision: Revision,
-    pub program: Arc<ProgramText>,
     pub(super) model: ModelHash,
+    /// It changed the grid model, or it was of no program.
+    pub is_of_the_grid: bool,
     /// It only dates the last of a run of patches. Like facts, those outlast a rollback, so the deploys before it have them too.
     pub is_patch: bool,
-    #[serde(skip)]
-    checked: Arc<OnceLock<Result<Program, Diagnostics>>>,
 }
 
 /// A hash of some cells of a row, and of whether they came or went.
 pub type PatchedRow = u64;
-
-impl Deploy {
-    pub(super) fn new(revision: Revision, program: Arc<ProgramText>, model: ModelHash) -> Deploy {
-        Deploy { revision, program, model, is_patch: false, checked: Arc::default() }
-    }
-
-    pub fn checked(&self) -> Result<Program, Diagnostics> {
-        self.check().clone()
-    }
-
-    fn check(&self) -> &Result<Program, Diagnostics> {
-        self.checked.get_or_init(|| poletop_language::check(&self.program.name, &self.program.text))
-    }
-
-    /// So that one program is not checked again for each deploy or copy.
-    fn share_with(&mut self, other: Option<&Deploy>) {
-        if let Some(other) = other.filter(|other| other.program == self.program) {
-            self.checked = other.checked.clone();
-        }
-    }
-}
 
 /// A change with nothing left to decide.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Edit {
     /// With no model, the one in force stays.
     Deploy {
-        program: Arc<ProgramText>,
+        programs: NewTexts,
         model: Option<Arc<GridModel>>,
     },
-    /// Of the deploy with this revision.
-    Restore(Revision),
-    Promote,
+    /// A rollback or a removal. The grid model becomes that of the deploy with this revision, if there is one.
+    Restore {
+        programs: NewTexts,
+        model_of: Option<Revision>,
+    },
+    /// The shadow of the program with this name.
+    Promote(ProgramName),
     /// Restores a backup.
     Recover(Arc<Recovery>),
     /// A deploy of any kind, with what the operator said of the outputs that it drops.
     Leaving {
         deploy: Box<Edit>,
-        /// Added to the end of the program.
+        /// Added to the end of the program that it deploys.
         rules: String,
-        /// Each replaces any of its name. One with no devices is forgotten.
+        /// Each adds to any of its name, which one with no devices ends.
         dropped: Vec<Arc<DroppedOutput>>,
     },
-    Shadow(Option<Arc<ProgramText>>),
+    /// Of the program with this name.
+    Shadow(ProgramName, Option<Arc<ProgramText>>),
     /// One row, or those of one file. They are alike but for their cells, and no two have the same key.
     Put(Vec<Arc<Fact>>),
     /// Ends one timed row before its time.
@@ -123,7 +107,7 @@ pub enum Edit {
     RevokeOperator(String),
     /// A deploy whose grid model is the one in force with this patch.
     Remodel {
-        program: Arc<ProgramText>,
+        programs: NewTexts,
         patch: Arc<ModelPatch>,
     },
     /// Changes nothing, but gives a revision of its own to the plan that another build of the compiler makes.
@@ -195,44 +179,45 @@ impl Content {
         if edit.changes_the_plan() {
             self.planned = revision;
         }
-        if self.could_be_switched_by(&edit) {
+        if self.changes_a_fact(&edit, |fact| self.programs.checked().iter().any(|it| it.switches_by(fact))) {
             self.switched = revision;
         }
         let model_in_force = self.deploys.last().map(|deploy| deploy.model).unwrap_or_default();
         match edit {
-            Edit::Deploy { program, model: None } => self.deploy(revision, program, model_in_force),
-            Edit::Deploy { program, model: Some(model) } => {
+            Edit::Deploy { programs, model: None } => self.deploy(revision, programs, model_in_force),
+            Edit::Deploy { programs, model: Some(model) } => {
                 let hash = self.models.entry(model.hash).or_insert(model).hash;
-                self.deploy(revision, program, hash);
+                self.deploy(revision, programs, hash);
             }
-            Edit::Remodel { program, patch } => {
+            Edit::Remodel { programs, patch } => {
                 let model = self.model().and_then(|in_force| in_force.patched_once(&patch));
-                self.edit(Edit::Deploy { program, model }, revision);
+                self.edit(Edit::Deploy { programs, model }, revision);
             }
             Edit::Patch { patch, rows } => self.patch(&patch, &rows, revision),
-            Edit::Restore(old) => {
-                if let Some(old) = self.deploys.iter().find(|deploy| deploy.revision == old).cloned() {
-                    self.deploy(revision, old.program, old.model);
-                }
+            Edit::Restore { programs, model_of } => {
+                let old = self.deploys.iter().find(|deploy| Some(deploy.revision) == model_of);
+                self.deploy(revision, programs, old.map_or(model_in_force, |old| old.model));
             }
             Edit::Recover(recovery) => self.recover(&recovery, revision),
-            Edit::Promote => {
-                if let Some((_, program)) = self.shadow.take() {
-                    self.deploy(revision, program, model_in_force);
+            Edit::Promote(name) => {
+                if let Some(shadow) = self.programs.shadows.remove(&name) {
+                    self.deploy(revision, [(name, Some(shadow.text))].into(), model_in_force);
                 }
             }
             Edit::Leaving { deploy, rules, dropped } => {
                 self.edit(*deploy, revision);
-                if let Some(deploy) = self.deploys.last_mut() {
-                    Arc::make_mut(&mut deploy.program).text.push_str(&rules);
-                    deploy.checked = Arc::default();
+                self.programs.append(revision, &rules);
+                for output in dropped {
+                    match output.devices.is_empty() {
+                        true => drop(self.dropped.remove(&output.name)),
+                        false => self.leave(Arc::unwrap_or_clone(output)),
+                    }
                 }
-                self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
-                self.dropped.retain(|_, output| !output.devices.is_empty());
             }
             Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => self.edit(*deploy, revision),
             Edit::Release(_) | Edit::Settle { .. } => {}
-            Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
+            Edit::Shadow(name, Some(text)) => drop(self.programs.shadows.insert(name, Shadow { revision, text })),
+            Edit::Shadow(name, None) => drop(self.programs.shadows.remove(&name)),
             Edit::Put(rows) => self.facts.put(rows),
             Edit::Lift { relation, key, revision } => self.facts.remove(&relation, &key, revision),
             Edit::Delete { delete, all } => self.facts.delete(&delete, all),
@@ -257,18 +242,26 @@ impl Content {
         }
     }
 
-    fn could_be_switched_by(&self, edit: &Edit) -> bool {
-        let switches_by =
-            |fact: &str| self.deploys.last().is_some_and(|it| it.check().as_ref().is_ok_and(|it| it.switches_by(fact)));
+    /// Whether the edit is of the rows of such a fact.
+    pub fn changes_a_fact(&self, edit: &Edit, is_such: impl Fn(&str) -> bool) -> bool {
         match edit {
-            Edit::Put(rows) => rows.first().is_some_and(|row| switches_by(&row.relation)),
-            Edit::Lift { relation, .. } => switches_by(relation),
-            Edit::Delete { delete, .. } => switches_by(&delete.relation),
+            Edit::Put(rows) => rows.first().is_some_and(|row| is_such(&row.relation)),
+            Edit::Lift { relation, .. } => is_such(relation),
+            Edit::Delete { delete, .. } => is_such(&delete.relation),
             Edit::End(ended) => {
-                self.facts.lifetimes().any(|(_, it)| ended.contains(&it.revision) && switches_by(&it.relation))
+                self.facts.lifetimes().any(|(_, it)| ended.contains(&it.revision) && is_such(&it.relation))
             }
             _ => false,
         }
+    }
+
+    /// Adds these devices to those that the output has left before.
+    pub fn leave(&mut self, mut output: DroppedOutput) {
+        let (known, new) =
+            (self.dropped.get(&output.name), BTreeSet::from_iter(output.devices.iter().map(|it| it.id.clone())));
+        let earlier = known.filter(|it| it.table == output.table).into_iter().flat_map(|it| &it.devices);
+        output.devices.extend(earlier.filter(|it| !new.contains(&it.id)).cloned());
+        self.dropped.insert(output.name.clone(), Arc::new(output));
     }
 
     /// The last revision that could change which devices belong to a row: a deploy, or a switching.
@@ -282,14 +275,12 @@ impl Content {
     }
 
     fn patch(&mut self, patch: &ModelPatch, rows: &[PatchedRow], revision: Revision) {
-        let Some((last, old)) = self.in_force() else { return };
-        let (program, base, Some(new)) = (last.program.clone(), old.hash, old.patched_once(patch)) else { return };
+        let Some((_, old)) = self.in_force() else { return };
+        let (base, Some(new)) = (old.hash, old.patched_once(patch)) else { return };
         self.deploys.iter_mut().filter(|deploy| deploy.model == base).for_each(|deploy| deploy.model = new.hash);
-        let earlier = self.deploys.pop_if(|last| last.is_patch);
+        self.deploys.pop_if(|last| last.is_patch);
         self.models.insert(new.hash, new.clone());
-        let mut deploy = Deploy { is_patch: true, ..Deploy::new(revision, program, new.hash) };
-        deploy.share_with(earlier.as_ref());
-        self.add(deploy);
+        self.add(Deploy { revision, model: new.hash, is_of_the_grid: true, is_patch: true });
         let most = MARKS_KEPT + new.bytes() / BYTES_FOR_A_MARK;
         let older = &self.patched[self.patched.len().saturating_sub(most)..];
         self.patched = [older, rows].concat().into();
@@ -300,24 +291,25 @@ impl Content {
         self.deploys.iter().rev().filter(|deploy| !deploy.is_patch)
     }
 
-    fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
-        let deploy = Deploy::new(revision, program, model);
-        let replaced = self.deploys.last().filter(|last| last.program != deploy.program);
-        for declaration in replaced.map(|last| dropped_by(&deploy, last)).unwrap_or_default() {
+    fn deploy(&mut self, revision: Revision, programs: NewTexts, model: ModelHash) {
+        let is_of_the_grid = programs.is_empty() || self.deploys.last().is_none_or(|last| last.model != model);
+        let before = self.programs.clone();
+        self.programs.deploy(revision, programs);
+        for declaration in dropped_by(&self.programs, &before) {
             self.dropped_states.extend([(declaration, revision)]);
             // With no lineage, the next plan takes that to every site, even if the state is back by then.
             self.lineage = Arc::default();
         }
-        self.add(deploy);
+        self.add(Deploy { revision, model, is_of_the_grid, is_patch: false });
     }
 
-    fn add(&mut self, mut deploy: Deploy) {
-        deploy.share_with(self.deploys.last());
+    fn add(&mut self, deploy: Deploy) {
         self.deploys.push(deploy);
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
         while self.deploys_but_for_patches().count() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
             self.deploys.remove(0);
         }
+        self.programs.trim(self.deploys[0].revision);
         let used = models(&self.deploys);
         self.models.retain(|hash, _| used.contains(hash));
     }
@@ -355,9 +347,7 @@ impl Content {
             let found = self.models.get(model).or(own.models.get(model))?.clone();
             self.models.insert(*model, found);
         }
-        if let Some(deploy) = self.deploys.last_mut() {
-            deploy.share_with(own.deploys.last());
-        }
+        self.programs.share_with(&own.programs);
         Some(())
     }
 
@@ -370,25 +360,35 @@ impl Content {
         self.models.get(&self.deploys.last()?.model).map(Arc::as_ref)
     }
 
-    /// The program in force, and the grid model as it was deployed.
+    /// The [overview](Programs::overview) of the programs in force, and the grid model as it was deployed.
     pub fn open(&self) -> Result<(Program, Grid), Diagnostics> {
-        let (Some(deploy), Some(model)) = (self.deploys.last(), self.model()) else {
-            let help = "begin with `poletop deploy PROGRAM --grid DIR`";
-            return Err(Diagnostic::error("the keepers have no program and grid model yet").help(help).into());
-        };
-        Ok((deploy.checked()?, model.grid()?))
+        let grid = self.grid()?;
+        Ok((self.programs.linked()?.overview.clone(), grid))
     }
 
-    /// The program in force, and then any shadow.
+    fn grid(&self) -> Result<Grid, Diagnostics> {
+        let help = "begin with `poletop deploy PROGRAM --grid DIR`";
+        self.model()
+            .ok_or_else(|| Diagnostic::error("the keepers have no program and grid model yet").help(help))?
+            .grid()
+    }
+
+    /// The programs in force, and the grid model with all their facts.
+    pub fn open_to_run(&self) -> Result<(&Programs, Grid), Diagnostics> {
+        let (grid, linked) = (self.grid()?, self.programs.linked()?);
+        Ok((&linked.programs, super::facts::apply(&linked.overview, grid, &self.facts)?))
+    }
+
+    /// The overview, and then each shadow.
     pub fn open_with_shadow(&self) -> Result<(Vec<Program>, Grid), Diagnostics> {
         let (program, grid) = self.open()?;
-        let shadow = self.shadow.as_ref().and_then(|(_, it)| poletop_language::check(&it.name, &it.text).ok());
-        Ok(([program].into_iter().chain(shadow).collect(), grid))
+        let shadows = self.programs.shadows.values().filter_map(|it| it.text.checked().ok());
+        Ok(([program].into_iter().chain(shadows).collect(), grid))
     }
 
-    /// The program alone, without the cost of reading the grid.
-    pub fn program(&self) -> Option<Program> {
-        self.deploys.last()?.checked().ok()
+    /// The overview alone, without the cost of reading the grid.
+    pub fn overview(&self) -> Option<&Program> {
+        self.model().and(Some(&self.programs.linked().ok()?.overview))
     }
 
     /// Nearly as it is encoded, without a walk over the facts and the lineage.
@@ -401,7 +401,7 @@ impl Content {
 impl Edit {
     /// If only by the revision that some slices bear, so that keepers who have lost the edit are told so.
     pub fn changes_the_plan(&self) -> bool {
-        !matches!(self, Edit::Shadow(_) | Edit::Settle { .. })
+        !matches!(self, Edit::Shadow(..) | Edit::Settle { .. })
     }
 
     /// The relation and key of the one row that it is about.
@@ -419,7 +419,7 @@ impl Edit {
             Edit::Leaving { deploy, .. } | Edit::Moving { deploy, .. } | Edit::Removing { deploy, .. } => {
                 deploy.is_rollback()
             }
-            _ => matches!(self, Edit::Restore(_)),
+            _ => matches!(self, Edit::Restore { .. }),
         }
     }
 
@@ -429,8 +429,8 @@ impl Edit {
             Edit::Deploy { .. }
                 | Edit::Remodel { .. }
                 | Edit::Patch { .. }
-                | Edit::Restore(_)
-                | Edit::Promote
+                | Edit::Restore { .. }
+                | Edit::Promote(_)
                 | Edit::Recover(_)
                 | Edit::Leaving { .. }
                 | Edit::Moving { .. }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use poletop_language::{Program, Relation, Role, Type};
 use poletop_plan::kept::Declaration;
 
-use super::Deploy;
+use super::Catalogue;
 
 fn states_of(program: &Program, has_the_role: fn(&Role) -> bool) -> BTreeSet<Declaration> {
     let describe = |state: &Relation| {
@@ -16,9 +16,11 @@ fn states_of(program: &Program, has_the_role: fn(&Role) -> bool) -> BTreeSet<Dec
     program.relations.iter().filter(|it| has_the_role(&it.role)).filter_map(describe).collect()
 }
 
-pub fn dropped_by(new: &Deploy, old: &Deploy) -> BTreeSet<Declaration> {
-    let Ok(before) = old.checked() else { return BTreeSet::new() };
-    let were_kept = states_of(&before, |role| matches!(role, Role::State { kept: true, .. }));
-    let after = (!were_kept.is_empty()).then(|| new.checked().ok()).flatten();
-    after.map_or(BTreeSet::new(), |it| &were_kept - &states_of(&it, |role| matches!(role, Role::State { .. })))
+pub fn dropped_by(new: &Catalogue, old: &Catalogue) -> BTreeSet<Declaration> {
+    let before = if old.has_the_texts_of(new) { &[] } else { old.checked() };
+    let is_kept = |role: &Role| matches!(role, Role::State { kept: true, .. });
+    let were_kept = BTreeSet::from_iter(before.iter().flat_map(|program| states_of(program, is_kept)));
+    let after = (!were_kept.is_empty()).then(|| new.linked().ok()).flatten();
+    let is_a_state = |role: &Role| matches!(role, Role::State { .. });
+    after.map_or(BTreeSet::new(), |it| &were_kept - &states_of(&it.overview, is_a_state))
 }

@@ -1,6 +1,7 @@
 //! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
 
 mod bounds;
+mod catalogue;
 mod content;
 mod custody;
 mod drops;
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use bounds::Bounds;
+pub use catalogue::{Catalogue, Edition, Linked, NewTexts, listed};
 pub use content::{Content, Deploy, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, HoldersWord, LONGEST_OUTPUT};
 pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
@@ -164,6 +166,8 @@ pub struct Saving {
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
     pub warned: Vec<String>,
+    /// The devices that have lost their last claims.
+    pub left: Vec<DroppedOutput>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -311,7 +315,7 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned }: Saving) {
+    fn save(&mut self, Saving { changes, lineage, roster, keepers, warned, left }: Saving) {
         let had_a_loss = self.loss.is_some();
         // During a loss the leader plans again only if a restore has answered it.
         self.loss.take_if(|_| changes.iter().any(|change| matches!(change.edit, Edit::Replan)));
@@ -339,6 +343,7 @@ impl Ledger {
         }
         let content = Arc::make_mut(&mut self.content);
         content.keepers = keepers;
+        left.into_iter().for_each(|output| content.leave(output));
         lineage.apply(Arc::make_mut(&mut content.lineage));
         if let Some(change) = roster {
             self.roster.apply(change, content.planned);

@@ -1,6 +1,6 @@
 //! What a restore does to the ledger. `job/restoring.rs` has decided it all.
 //!
-//! The program, the grid model, the facts and the shadow become the backup's. Nothing else goes back: not the keepers, a
+//! The programs, the grid model, the facts and the shadows become the backup's. Nothing else goes back: not the keepers, a
 //! revocation, an override, a schedule, the history, or what is known of the gateways.
 
 use std::collections::BTreeSet;
@@ -130,6 +130,8 @@ impl Content {
 
     /// With their patches, so that they can be rolled back to. The next deploy drops the oldest, if they are too many.
     pub fn add_earlier_deploys_of(&mut self, other: &Content) {
+        let revisions = [&*self, other].map(|it| it.deploys.iter().map(|deploy| deploy.revision).collect());
+        self.programs.add_earlier_editions_of(&other.programs, revisions);
         self.deploys.extend(other.deploys.iter().cloned());
         self.deploys.sort_by_key(|deploy| deploy.revision);
         self.deploys.dedup_by_key(|deploy| deploy.revision);

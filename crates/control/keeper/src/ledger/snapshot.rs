@@ -4,15 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::Plan;
-use poletop_language::{Diagnostics, Grid, NamedRow, Program};
-use poletop_plan::{Revision, SealedSlice};
+use poletop_language::{Diagnostics, Grid, NamedRow, Program, Programs};
+use poletop_plan::{ProgramName, Remit, Revision, SealedSlice};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::facts::{Layer, Stack};
-use super::{Bounds, Content, DroppedOutput, Ledger, Line, facts};
+use super::{Bounds, Catalogue, Content, DroppedOutput, Edit, Edition, Ledger, Line, facts};
 use crate::job::{Judge, Shelved};
+use crate::target::Target;
 use crate::{Change, ProgramText, Request, SavedSchedules};
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
@@ -103,6 +104,17 @@ impl Record {
         serde_json::from_str::<(String, serde::de::IgnoredAny)>(&self.statement).ok().map(|(id, _)| id)
     }
 
+    /// Whether it changed this program's text or shadow, otherwise than by a restore.
+    pub fn is_of(&self, program: &ProgramName) -> bool {
+        if let Some((names, _)) = self.what.strip_prefix('[').and_then(|rest| rest.split_once("] ")) {
+            return names.split(", ").any(|name| name == program.as_str());
+        }
+        let Ok((_, change)) = serde_json::from_str::<(String, Change)>(&self.statement) else { return false };
+        let names_none =
+            matches!(change, Change::Promote { .. } | Change::Drop { .. } | Change::Rollback { grid: false, .. });
+        program.is_main() && (names_none || !change.programs_named().is_empty())
+    }
+
     /// Whether it stands for changes that the keepers have lost.
     pub fn is_of_a_loss(&self) -> bool {
         self.operator.is_empty() && self.what.starts_with("LOST")
@@ -142,12 +154,28 @@ impl Snapshot {
         self.history.iter().map(|line| line.whole(&self.certificates))
     }
 
-    pub fn program(&self) -> Option<&ProgramText> {
-        self.content.deploys.last().map(|deploy| &*deploy.program)
+    pub fn programs(&self) -> &Catalogue {
+        &self.content.programs
     }
 
+    /// `main`, or else the only one.
+    pub fn program(&self) -> Option<&ProgramText> {
+        Some(self.programs().text_of(&self.programs().unnamed().ok()?)?)
+    }
+
+    /// That of `main`, or with no such program the only one.
     pub fn shadow(&self) -> Option<&ProgramText> {
-        self.content.shadow.as_ref().map(|(_, program)| &**program)
+        Some(&self.programs().shadows.get(&self.programs().unnamed_shadow().ok()?)?.text)
+    }
+
+    /// Why a key with this remit may not make the change, if so.
+    pub fn objection_to(&self, change: &Change, remit: &Remit) -> Option<String> {
+        crate::remits::objection(remit, change, &self.content, self.has_lost_changes)
+    }
+
+    /// The programs that this change would be of, if it were saved next.
+    pub fn programs_of(&self, change: &Change) -> Vec<ProgramName> {
+        Target::of(change, &self.content).unwrap_or_default().programs
     }
 
     /// Whether this revision or a later one may have moved devices to another feeder.
@@ -160,16 +188,21 @@ impl Snapshot {
         self.content.dropped.values()
     }
 
-    /// The program in force, and its grid with the facts applied: what a reference run takes.
+    /// The [overview](Programs::overview) of the programs in force, and the grid with their facts applied.
     pub fn in_force(&self) -> Result<(Program, Grid), Diagnostics> {
         let (program, model) = self.content.open()?;
         let grid = facts::apply(&program, model, &self.content.facts)?;
         Ok((program, grid))
     }
 
-    /// The same with the grid model as it was deployed, or `None` if operators have put and deleted nothing.
-    pub fn without_operators_facts(&self) -> Option<(Program, Grid)> {
-        if self.content.facts.totals.count == 0 { None } else { self.content.open().ok() }
+    /// The programs themselves, and that grid: what reference runs take.
+    pub fn all_in_force(&self) -> Result<(Programs, Grid), Diagnostics> {
+        self.content.open_to_run().map(|(programs, grid)| (programs.clone(), grid))
+    }
+
+    /// The grid model as it was deployed, or `None` if operators have put and deleted nothing.
+    pub fn without_operators_facts(&self) -> Option<Grid> {
+        self.content.model().filter(|_| self.content.facts.totals.count > 0)?.grid().ok()
     }
 
     /// The grid model in force, with the facts that another program declares.
@@ -204,6 +237,13 @@ impl Snapshot {
         })
     }
 
+    /// How things would stand if this text replaced the program of its name. Nothing is judged.
+    pub fn with_program(&self, text: &ProgramText) -> Snapshot {
+        let (mut content, programs) = (Content::clone(&self.content), [(text.program(), Some(Arc::new(text.clone())))]);
+        content.edit(Edit::Deploy { programs: programs.into(), model: None }, Revision(self.revision.0 + 1));
+        Snapshot { content: Arc::new(content), sealed: Default::default(), ..self.clone() }
+    }
+
     pub fn has_the_model_of(&self, other: &Snapshot) -> bool {
         self.content.model().map(|model| model.hash) == other.content.model().map(|model| model.hash)
     }
@@ -225,19 +265,19 @@ impl Snapshot {
 
     /// A sentence for each schedule that this program heeds less than the earlier one. Only the leader knows if it has rows to come.
     pub fn schedules_dropped_since(&self, earlier: &Snapshot) -> Vec<String> {
-        let Some((old, new)) = earlier.content.program().zip(self.content.program()) else { return Vec::new() };
-        let schedules = old.relations.iter().filter(|it| it.role == poletop_language::Role::Schedule);
-        let losses = schedules.filter_map(|it| Some((&it.name, crate::job::loss_of_effect(&old, &new, it)?)));
+        let (old, new) = (earlier.programs().checked(), self.programs().checked());
+        let schedules = earlier.content.overview().into_iter().flat_map(|it| &it.relations);
+        let schedules = schedules.filter(|it| it.role == poletop_language::Role::Schedule);
+        let losses = schedules.filter_map(|it| Some((&it.name, crate::job::loss_of_effect(old, new, &it.name)?)));
         losses.map(|(name, why)| format!("Any saved rows of `{name}` would lose their effect, since {why}.")).collect()
     }
 
-    /// The revision of the last deploy that changed the program after the shadow was stored, if any did.
-    pub fn program_changed_after_the_shadow(&self) -> Option<Revision> {
-        let (stored, _) = self.content.shadow.as_ref()?;
-        let changes = self.content.deploys.windows(2).filter(|pair| pair[0].program.text != pair[1].program.text);
-        // What came before the oldest deploy that is kept is not known.
-        let oldest = self.content.deploys.first().map(|deploy| deploy.revision);
-        changes.map(|pair| pair[1].revision).next_back().or(oldest).filter(|changed| changed > stored)
+    /// The revision of the last deploy that changed this program after its shadow was stored, if any did.
+    pub fn program_changed_after_the_shadow(&self, name: &ProgramName) -> Option<Revision> {
+        let (stored, editions) = (self.programs().shadows.get(name)?.revision, self.programs().editions_of(name));
+        let are_alike =
+            |a: &Edition, b: &Edition| a.text.as_ref().map(|it| &it.text) == b.text.as_ref().map(|it| &it.text);
+        editions.chunk_by(are_alike).next_back().map(|run| run[0].revision).filter(|&changed| changed > stored)
     }
 
     /// All of the plan's, in no order. It is compiled only if the keeper has not done so, and they then have no signatures.
@@ -248,7 +288,7 @@ impl Snapshot {
         }
     }
 
-    /// The program in force, and its grid model as it was deployed.
+    /// The overview of the programs in force, and the grid model as it was deployed.
     pub fn as_deployed(&self) -> Result<(Program, Grid), Diagnostics> {
         self.content.open()
     }
@@ -258,9 +298,9 @@ impl Snapshot {
         crate::job::compile(&self.content)
     }
 
-    /// Those that are still kept, oldest first.
-    pub fn deploys(&self) -> impl Iterator<Item = (Revision, &ProgramText)> {
-        self.content.deploys.iter().map(|deploy| (deploy.revision, &*deploy.program))
+    /// Of any program or of the grid model. Those that are still kept, oldest first.
+    pub fn deploys(&self) -> impl DoubleEndedIterator<Item = Revision> {
+        self.content.deploys.iter().map(|deploy| deploy.revision)
     }
 
     /// Those of [`Snapshot::deploys`] that changed the grid model.

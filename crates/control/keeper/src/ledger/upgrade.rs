@@ -9,8 +9,9 @@ use poletop_plan::earlier::{
     all, command, device, node, number, operator_revocation, piece, revocation, state, subject, terms,
 };
 use poletop_plan::kept::{Declaration, Drops, Series};
-use poletop_plan::{Contact, Revision};
+use poletop_plan::{Contact, ProgramName, Revision};
 
+use super::catalogue::{Catalogue, Shadow};
 use super::content::Deploy;
 use super::{
     Content, Custody, DroppedOutput, Fact, GridModel, Hold, Incarnation, Ledger, LeftDevice, Loss, Numbering,
@@ -72,21 +73,27 @@ fn record(old::Record { revision, previous, unix_s, operator, what, statement, s
 
 fn content(old: old::Content, dropped_states: Drops) -> Option<Content> {
     let program = |(name, text)| Arc::new(ProgramText { name, text });
-    let deploy = |old: old::Deploy| {
-        let mut deploy = Deploy::new(Revision(old.revision), program(old.program), old.model);
-        deploy.is_patch = old.is_patch;
-        deploy
-    };
+    let (mut programs, mut deploys) = (Catalogue::default(), Vec::<Deploy>::new());
+    for old::Deploy { revision, program: text, model, is_patch } in old.deploys {
+        let (revision, text) = (Revision(revision), program(text));
+        let is_of_the_grid = is_patch || deploys.last().is_none_or(|last| last.model != model);
+        if !is_of_the_grid || programs.text_of(&ProgramName::MAIN) != Some(&text) {
+            programs.deploy(revision, [(ProgramName::MAIN, Some(text))].into());
+        }
+        deploys.push(Deploy { revision, model, is_of_the_grid, is_patch });
+    }
+    let shadow = |(revision, text)| (ProgramName::MAIN, Shadow { revision: Revision(revision), text: program(text) });
+    programs.shadows.extend(old.shadow.map(shadow));
     let model = |(hash, old): (_, old::Model)| (hash, Arc::new(GridModel::with_hash(hash, old.files)));
     let fact = |old::Fact { revision, relation, key, row, ends, operator }| {
         Arc::new(Fact { revision: Revision(revision), relation, key, row, ends, operator })
     };
     Some(Content {
-        deploys: old.deploys.into_iter().map(deploy).collect(),
+        deploys,
+        programs,
         models: old.models.into_iter().map(model).collect(),
         patched: old.patched.into(),
         facts: old.facts.all.into_iter().map(fact).collect(),
-        shadow: old.shadow.map(|(revision, text)| (Revision(revision), program(text))),
         dropped: all(old.dropped, |(name, output)| Some((name, Arc::new(dropped(output)?))))?,
         dropped_states,
         keepers: old.keepers.into_iter().map(contact).collect(),
@@ -101,7 +108,12 @@ fn content(old: old::Content, dropped_states: Drops) -> Option<Content> {
 
 fn dropped(old::DroppedOutput { name, table, columns, since, devices }: old::DroppedOutput) -> Option<DroppedOutput> {
     let devices = all(devices, |(id, home, failsafe)| {
-        Some(LeftDevice { id: id.into(), site: node(home).home_site(), failsafe: number(failsafe)? })
+        Some(LeftDevice {
+            id: id.into(),
+            site: node(home).home_site(),
+            failsafe: number(failsafe)?,
+            since: Revision(since),
+        })
     })?;
     Some(DroppedOutput { name, table, columns, since: Revision(since), stop: Default::default(), devices })
 }

@@ -62,14 +62,14 @@ pub(super) fn members(pieces: &Pieces) -> impl Iterator<Item = (NodeId, Member<'
 
 /// What is read is not kept, since the keeper's own process has no other use for it.
 pub(super) fn open(content: &Content) -> Option<(Program, Grid)> {
-    Some((content.program()?, content.model()?.grid().ok()?))
+    content.open().ok()
 }
 
 /// The same, with the topology that the facts give.
 pub(super) fn open_as_switched(content: &Content) -> Option<(Program, Grid, Topology)> {
     let (program, grid) = open(content)?;
-    let topology = match program.topology {
-        Some(_) => topology(&program, &facts::apply(&program, grid.clone(), &content.facts).ok()?).ok()?,
+    let topology = match content.programs.linked().ok()?.programs.with_topology() {
+        Some(its) => topology(its, &facts::apply(its, grid.clone(), &content.facts).ok()?).ok()?,
         None => Topology::default(),
     };
     Some((program, grid, topology))
@@ -97,7 +97,7 @@ impl CoverJob {
             return Covered { as_of: *as_of, new, gained: None };
         };
         let mut finder = Finder::new(&program, &grid, &topology);
-        let mut restraints = Restraints::new(&program, &grid, &content.facts);
+        let mut restraints = Restraints::new(content.programs.checked(), &grid, &content.facts);
         let new = Vec::from_iter(new.iter().map(|wanted| {
             let pieces = finder.first_pieces(&program, wanted)?;
             restraints.objection_to(&pieces, &wanted.shelve).map_or(Ok(pieces), Err)

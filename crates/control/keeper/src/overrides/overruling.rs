@@ -18,7 +18,7 @@ pub const HOW_TO_OVERRULE: &str =
     "help: to go ahead, confirm it: with `--yes`, or in the API with `\"shelve\": [\"*\"]`";
 
 pub(super) struct Restraints<'a> {
-    program: &'a Program,
+    programs: &'a [Program],
     grid: &'a Grid,
     facts: &'a Facts,
     by_output: BTreeMap<String, Vec<Restraint>>,
@@ -33,8 +33,8 @@ fn coverage(pieces: &Pieces) -> impl Fn(&str) -> bool {
 }
 
 impl<'a> Restraints<'a> {
-    pub fn new(program: &'a Program, grid: &'a Grid, facts: &'a Facts) -> Restraints<'a> {
-        Restraints { program, grid, facts, by_output: BTreeMap::new() }
+    pub fn new(programs: &'a [Program], grid: &'a Grid, facts: &'a Facts) -> Restraints<'a> {
+        Restraints { programs, grid, facts, by_output: BTreeMap::new() }
     }
 
     pub fn objection_to(&mut self, pieces: &Pieces, shelve: &[String]) -> Option<String> {
@@ -48,12 +48,16 @@ impl<'a> Restraints<'a> {
 
     /// Those that it would overrule, if it covered every device.
     fn below(&mut self, terms: &Override) -> Vec<&Restraint> {
-        let (Some(least), program) = (terms.allowed.at_least, self.program) else { return Vec::new() };
-        let find = || {
+        let Some(least) = terms.allowed.at_least else { return Vec::new() };
+        let find = |program: &Program| {
+            let output = program.output(&terms.output).and(program.relation_named(&terms.output))?;
             let grid = facts::apply(program, self.grid.clone(), self.facts).ok()?;
-            Some(restraints(program, Model::bind(program, &grid).ok()?, program.relation_named(&terms.output)?))
+            Some(restraints(program, Model::bind(program, &grid).ok()?, output))
         };
-        let all = self.by_output.entry(terms.output.clone()).or_insert_with(|| find().unwrap_or_default());
+        let all = self
+            .by_output
+            .entry(terms.output.clone())
+            .or_insert_with(|| self.programs.iter().filter_map(find).flatten().collect());
         all.iter().filter(|it| it.value < least).collect()
     }
 }
@@ -73,7 +77,7 @@ fn overruled<'a>(overrides: &[&'a Outline], content: &Content) -> BTreeMap<(Stri
     let mut all = BTreeMap::new();
     let Some((program, grid, topology)) = open_as_switched(content) else { return all };
     let (mut finder, mut restraints) =
-        (Finder::new(&program, &grid, &topology), Restraints::new(&program, &grid, &content.facts));
+        (Finder::new(&program, &grid, &topology), Restraints::new(content.programs.checked(), &grid, &content.facts));
     for Outline { terms, rows, .. } in overrides {
         let members = rows.iter().flat_map(|row| finder.members_of(row).into_iter().flatten());
         let ids = BTreeSet::from_iter(members.map(|(.., id)| id));

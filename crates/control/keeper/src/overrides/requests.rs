@@ -213,7 +213,7 @@ impl Keeper {
     }
 
     fn line_for(&self, request: &Request, what: String) -> Record {
-        let (Request { id, change, operator, signature }, revision) = (request.clone(), self.ledger().confirmed.0);
+        let (Request { id, change, operator, signature, .. }, revision) = (request.clone(), self.ledger().confirmed.0);
         Record { revision, operator, signature, statement: change.statement(&id), ..self.record(what) }
     }
 }

@@ -97,6 +97,8 @@ pub struct Report {
     #[serde(skip)]
     pub last_saved: Option<LastSaved>,
     pub promised: u64,
+    /// Whether it has an administrator's word that its disk is no copy. See `intact`.
+    pub is_vouched: bool,
     /// See [`Ledger::kept`](crate::ledger::Ledger::kept).
     pub kept: Revision,
     /// The keepers, by the slice of the controller on its board.

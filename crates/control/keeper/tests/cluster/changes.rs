@@ -174,7 +174,7 @@ fn a_shadow_program_is_checked_and_kept_from_the_controllers_until_promoted() {
     let shadow = |text: &str| Change::Shadow { program: program("shadow.rules", text) };
     cluster.assert_refuses(shadow("nonsense"), "shadow.rules");
     cluster.save(shadow(CURTAIL));
-    cluster.save(Change::Drop);
+    cluster.save(Change::Drop { program: None });
     cluster.save(shadow(&CURTAIL.replace("1.5", "2.5")));
     cluster.settle(3);
     assert_eq!(cluster.plans.len(), 1);

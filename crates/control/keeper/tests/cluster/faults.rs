@@ -57,6 +57,11 @@ fn nothing_saved_is_lost_when_every_chore_is_done_on_another_thread() {
     search(|seed| run_with(seed, true, |search, _| search.cluster.slow_chores(300)).judge(Duration::ZERO));
 }
 
+#[test]
+fn nothing_saved_is_lost_though_any_majority_may_go_on_by_an_administrators_true_word() {
+    search(|seed| run_with(seed, seed / 4 % 2 == 0, Search::vouch).judge(Duration::ZERO));
+}
+
 /// A trial gives how long the first save took once the faults were over. `--nocapture` shows those times.
 pub fn search(trial: fn(u64) -> Duration) {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());
@@ -170,6 +175,28 @@ impl Search {
             _ => {
                 let spare = cluster.with_role(Role::Dormant).pop().unwrap_or(other);
                 self.ask_for(replace(NAMES[one], NAMES[spare]));
+            }
+        }
+    }
+
+    /// Now and then some keepers are lost and one restarts. An administrator vouches for any disk but the damaged one.
+    fn vouch(&mut self, _: usize) {
+        let cluster = &mut self.cluster;
+        if cluster.random.u8(..25) == 0 {
+            let mut members = members(cluster);
+            cluster.random.shuffle(&mut members);
+            let (away, left) = members.split_at(members.len().saturating_sub(1) / 2);
+            if cluster.random.bool() {
+                cluster.crash(away.iter().copied())
+            } else {
+                cluster.isolate(away)
+            }
+            cluster.crash(left.first().copied());
+            cluster.start(left.first().copied());
+        }
+        for at in (0..NAMES.len()).filter(|&at| self.damaged != Some(at)) {
+            if cluster.random.u8(..3) == 0 {
+                cluster.vouch_for(at).ok();
             }
         }
     }

@@ -9,10 +9,10 @@ use poletop_plan::Revision;
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
 use crate::operator::{CURTAIL, deploy, grid, grid_with, program, put};
 
-const LOW: &str = "ceiling feeder=f1 pu=1.03";
+pub const LOW: &str = "ceiling feeder=f1 pu=1.03";
 
 /// Five keepers, where only the leader and the two after it have `LOW`. Returns those three, and then the others.
-fn saved_at_a_bare_majority(seed: u64) -> (Cluster, [usize; 5]) {
+pub fn saved_at_a_bare_majority(seed: u64) -> (Cluster, [usize; 5]) {
     let mut cluster = Cluster::running(5, STANDARD, seed);
     let leader = cluster.settle(5);
     let order = [0, 1, 2, 3, 4].map(|step| (leader + step) % 5);
@@ -22,7 +22,7 @@ fn saved_at_a_bare_majority(seed: u64) -> (Cluster, [usize; 5]) {
 }
 
 /// Takes a disk back to just before it had `LOW`.
-fn forget_low(disk: &mut Vec<Vec<u8>>) {
+pub fn forget_low(disk: &mut Vec<Vec<u8>>) {
     let has_low = |record: &Vec<u8>| record.windows(LOW.len()).any(|words| words == LOW.as_bytes());
     disk.truncate(disk.iter().position(has_low).unwrap());
 }

@@ -17,6 +17,8 @@ pub enum Flaw {
     MajorityFounds,
     /// The founder does not ask a second time.
     NoConfirmation,
+    /// A pledge that comes during the second round gets a seat, and that round goes on.
+    SeatsLatecomers,
     /// Not a flaw of the protocol, but more than it promises to survive.
     TwoDisksLost,
 }
@@ -26,6 +28,8 @@ pub struct Recovery {
     pub changes: u8,
     pub elections: u8,
     pub foundings: usize,
+    /// Whether a majority may found an era if none of its disks has been lost since it last had a leader's log.
+    pub vouches: bool,
     pub flaw: Option<Flaw>,
 }
 
@@ -68,6 +72,9 @@ struct Keeper {
     /// A leader remembers this whatever becomes of the keeper.
     acknowledged: Log,
     heard: [Heard; FOUNDINGS],
+    /// Nobody could truly vouch for its disk: now, and as it made each of those pledges.
+    is_damaged: bool,
+    pledged_damaged: [bool; FOUNDINGS],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -122,6 +129,8 @@ impl Model for Recovery {
             promised: 1,
             acknowledged: Log::default(),
             heard: [Heard::Nothing; FOUNDINGS],
+            is_damaged: false,
+            pledged_damaged: [false; FOUNDINGS],
         };
         let (eras, saved, is_broken, changes, elections, disks_lost) = Default::default();
         let keepers = (0..self.keepers).map(keeper).collect();
@@ -165,7 +174,7 @@ impl Model for Recovery {
             Step::CallForPledges { era } => call_for_pledges(&mut state, at, era),
             Step::AskAgain | Step::Found => self.found(&mut state, at, step),
             Step::Pledge(group) | Step::PledgeUnheard(group) | Step::Confirm(group) => {
-                answer_founder(&mut state, at, group, step)
+                answer_founder(&mut state, at, group, step, self.flaw == Some(Flaw::SeatsLatecomers))
             }
         }?;
         self.save(&mut state);
@@ -220,7 +229,7 @@ impl Recovery {
         };
         let keeper = &mut state.keepers[to];
         (keeper.role, keeper.log, keeper.acknowledged) = (follower, log, log);
-        keeper.promised = keeper.promised.max(log.era);
+        (keeper.promised, keeper.is_damaged) = (keeper.promised.max(log.era), false);
         Some(())
     }
 
@@ -259,6 +268,7 @@ impl Recovery {
             Step::RestartWithEmptyDisk => (Log::default(), 0),
             _ => return Some(()),
         };
+        keeper.is_damaged = self.vouches;
         spend(&mut state.disks_lost, if self.flaw == Some(Flaw::TwoDisksLost) { 2 } else { 1 })
     }
 
@@ -271,7 +281,10 @@ impl Recovery {
             _ => matches!(heard, Heard::Pledge | Heard::StalePledge),
         };
         require(confirming == (step == Step::Found))?;
-        require(state.keepers.iter().filter(|it| counts(it.heard[nth])).count() + 1 >= needed)?;
+        let counted = || state.keepers.iter().filter(|it| counts(it.heard[nth]));
+        let intact =
+            counted().filter(|it| !it.pledged_damaged[nth]).count() + usize::from(!state.keepers[at].is_damaged);
+        require(counted().count() + 1 >= needed || self.vouches && intact >= self.majority())?;
         let founder = &mut state.keepers[at];
         founder.role = Role::Founder { group, confirming: true };
         if step == Step::Found {
@@ -293,9 +306,9 @@ fn forget_what_is_over(state: &mut State) {
         if keeper.acknowledged == state.saved || leaders_logs(&before).all(|log| log != keeper.acknowledged) {
             keeper.acknowledged = Log::default();
         }
-        for (heard, group) in keeper.heard.iter_mut().zip(1..) {
+        for ((heard, was_damaged), group) in keeper.heard.iter_mut().zip(&mut keeper.pledged_damaged).zip(1..) {
             if !before.iter().any(|it| matches!(it.role, Role::Founder { group: its, .. } if its == group)) {
-                *heard = Heard::Nothing;
+                (*heard, *was_damaged) = (Heard::Nothing, false);
             }
         }
     }
@@ -308,7 +321,7 @@ fn call_for_pledges(state: &mut State, at: usize, era: u8) -> Option<()> {
     Some(())
 }
 
-fn answer_founder(state: &mut State, at: usize, group: Group, step: Step) -> Option<()> {
+fn answer_founder(state: &mut State, at: usize, group: Group, step: Step, seats_latecomers: bool) -> Option<()> {
     let nth = usize::from(group - 1);
     let founder = state.keepers.iter().find_map(|keeper| match keeper.role {
         Role::Founder { group: its, confirming } if its == group => Some((keeper.log, confirming)),
@@ -328,10 +341,25 @@ fn answer_founder(state: &mut State, at: usize, group: Group, step: Step) -> Opt
         && (step, keeper.heard[nth]) == (Step::Pledge(group), Heard::Nothing)
         && keeper.log <= log
     {
-        keeper.role = Role::Pledged(group);
-        keeper.heard[nth] = if confirming { Heard::LatePledge } else { Heard::Pledge };
+        (keeper.role, keeper.pledged_damaged[nth]) = (Role::Pledged(group), keeper.is_damaged);
+        keeper.heard[nth] = if confirming && seats_latecomers { Heard::LatePledge } else { Heard::Pledge };
+        if confirming && !seats_latecomers {
+            begin_the_second_round_again(state, group);
+        }
     }
     Some(())
+}
+
+fn begin_the_second_round_again(state: &mut State, group: Group) {
+    for Keeper { role, heard, .. } in &mut state.keepers {
+        let heard = &mut heard[usize::from(group - 1)];
+        if *heard == Heard::Confirmation {
+            *heard = if *role == Role::Pledged(group) { Heard::Pledge } else { Heard::StalePledge };
+        }
+        if *role == (Role::Founder { group, confirming: true }) {
+            *role = Role::Founder { group, confirming: false };
+        }
+    }
 }
 
 impl Keeper {

@@ -11,10 +11,10 @@ use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use poletop_plan::KeyId;
 use poletop_trust::{Access, Credentials, Identity, KeeperApi, Role, key_of_peer, server_name};
-use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
+use super::narrow;
 use crate::api::{AGE_MS, WITHIN_MS};
 
 /// Two round trips and a lost packet on a harsh link. A paused keeper accepts the connection, and fails here.
@@ -78,15 +78,15 @@ impl Connection {
     pub async fn open(keeper: &KeeperApi, me: &Credentials, wait: Duration) -> Result<Connection, String> {
         let (name, opened) = (keeper.name.clone(), Instant::now());
         let connecting = connect(&keeper.address, me, move |it| it.role == Role::Substation && it.name == name);
-        let (sender, peer) = within(&keeper.name, CONNECT_WITHIN.min(wait), connecting).await?;
+        let (sender, peer) = within(keeper, CONNECT_WITHIN.min(wait), connecting).await?;
         Ok(Connection { keeper: keeper.clone(), opened, sender, peer })
     }
 
     /// A historian shows the certificate of an operator who may operate.
     pub async fn to_historian(address: &str, me: &Credentials) -> Result<Connection, String> {
         let server = KeeperApi { name: format!("no historian answers at {address}"), address: address.to_owned() };
-        let connecting = connect(address, me, |it| it.role.access() >= Some(Access::Operate));
-        let (sender, peer) = within(&server.name, CONNECT_WITHIN, connecting).await?;
+        let connecting = connect(address, me, |it| it.has_in_full(Access::Operate));
+        let (sender, peer) = within(&server, CONNECT_WITHIN, connecting).await?;
         Ok(Connection { keeper: server, opened: Instant::now(), sender, peer })
     }
 
@@ -96,7 +96,7 @@ impl Connection {
 
     pub async fn send(&mut self, call: Call, wait: Duration) -> Result<(StatusCode, Bytes), String> {
         let Connection { keeper, opened, sender, .. } = self;
-        within(&keeper.name, wait, async {
+        within(keeper, wait, async {
             let mut request =
                 Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
             if let Some(age) = opened.checked_duration_since(call.began) {
@@ -124,7 +124,7 @@ async fn connect(
         tracing::error!("keeps the key that it has: {error}");
     }
     let config = me.client_config(accept);
-    let stream = TcpStream::connect(address).await?;
+    let stream = narrow::connect(address).await?;
     stream.set_nodelay(true)?;
     let stream = TlsConnector::from(Arc::new(config)).connect(server_name(), stream).await?;
     let certificates = stream.get_ref().1.peer_certificates();
@@ -134,7 +134,14 @@ async fn connect(
     Ok((sender, peer))
 }
 
-async fn within<T>(keeper: &str, wait: Duration, work: impl Future<Output = Result<T, AnyError>>) -> Result<T, String> {
-    let ended = timeout(wait, work).await.unwrap_or_else(|_| Err("no answer in time".into()));
-    ended.map_err(|why| format!("{keeper}: {why}"))
+async fn within<T>(
+    keeper: &KeeperApi,
+    wait: Duration,
+    work: impl Future<Output = Result<T, AnyError>>,
+) -> Result<T, String> {
+    let ended = timeout(wait, work).await.unwrap_or_else(|_| {
+        narrow::note_unanswered(&keeper.address);
+        Err("no answer in time".into())
+    });
+    ended.map_err(|why| format!("{}: {why}", keeper.name))
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use poletop_inspect::api::{
     Checked, Comparison, Deploys, Devices, Draft, GridModel, KeysInUse, Periods, PeriodsQuery, Preview, Reach,
-    Relations, Rows, Sites, Why,
+    Relations, Rows, Sites, Texts, Why,
 };
+use poletop_plan::ProgramName;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
@@ -96,9 +97,10 @@ impl Client {
         self.look(&Call::get(format!("/v1/reach/{revision}")))
     }
 
-    /// Lists at most so many differences.
-    pub fn shadow(&self, most: usize) -> Result<Comparison, Error> {
-        self.look(&Call::get(format!("/v1/shadow?most={most}")))
+    /// Of this program, or of the only one that has a shadow. Lists at most so many differences.
+    pub fn shadow(&self, program: Option<&ProgramName>, most: usize) -> Result<Comparison, Error> {
+        let program = program.map(|name| format!("&program={name}")).unwrap_or_default();
+        self.look(&Call::get(format!("/v1/shadow?most={most}{program}")))
     }
 
     pub fn deploys(&self) -> Result<Deploys, Error> {
@@ -113,6 +115,16 @@ impl Client {
             text: String,
         }
         self.look(&Call::get(format!("/v1/programs/{revision}"))).map(|Text { name, text }| ProgramText { name, text })
+    }
+
+    /// All that were in force then.
+    pub fn programs_at(&self, revision: u64) -> Result<Vec<ProgramText>, Error> {
+        match self.look(&Call::get(format!("/v1/programs/{revision}/all"))) {
+            Ok(Texts { programs }) => Ok(programs.into_values().collect()),
+            // A historian may be upgraded before keepers that have only one.
+            Err(_) if self.status()?.programs.is_empty() => Ok(vec![self.program_at(revision)?]),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn check(&self, draft: &Draft) -> Result<Checked, Error> {

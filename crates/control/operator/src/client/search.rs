@@ -132,6 +132,7 @@ mod tests {
             revision,
             program: None,
             shadow: None,
+            programs: Default::default(),
             keepers: Vec::new(),
             revoked: Vec::new(),
             compiling: Vec::new(),

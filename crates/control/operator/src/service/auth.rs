@@ -5,7 +5,7 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use poletop_keeper::Request;
-use poletop_plan::KeyId;
+use poletop_plan::{KeyId, Remit};
 use poletop_trust::{Access, Credentials, Identity, Purpose, Trust, key_of_peer};
 use tokio_rustls::rustls::{ServerConfig, ServerConnection};
 
@@ -20,6 +20,7 @@ pub type Refusal = (StatusCode, Json<Answer>);
 pub struct Caller {
     pub name: String,
     pub access: Access,
+    pub remit: Option<Remit>,
     pub key: KeyId,
 }
 
@@ -36,8 +37,8 @@ pub fn refusal(code: StatusCode, reason: impl Into<String>) -> Refusal {
 
 impl Caller {
     pub fn of(connection: &ServerConnection) -> Option<Caller> {
-        let Identity { name, role, .. } = Identity::of_peer(connection.peer_certificates())?;
-        Some(Caller { name, access: role.access()?, key: key_of_peer(connection.peer_certificates())? })
+        let Identity { name, role, remit, .. } = Identity::of_peer(connection.peer_certificates())?;
+        Some(Caller { name, access: role.access()?, remit, key: key_of_peer(connection.peer_certificates())? })
     }
 
     fn require(&self, needed: Access) -> Result<(), Refusal> {
@@ -50,6 +51,14 @@ impl Caller {
 impl Changer {
     pub fn name(&self) -> &str {
         &self.0.name
+    }
+
+    /// For what bears on the whole cluster, and is no change. The keeper sets each change against the remit.
+    pub fn require_in_full(&self, needed: Access) -> Result<(), Refusal> {
+        self.0.require(needed)?;
+        let limited =
+            |remit| refusal(StatusCode::FORBIDDEN, format!("the key of {} is limited to {remit}", self.name()));
+        self.0.remit.as_ref().map_or(Ok(()), |remit| Err(limited(remit)))
     }
 
     pub fn may_make(&self, change: &Change) -> Result<(), Refusal> {
@@ -66,10 +75,10 @@ impl Changer {
         let Changer(caller) = self;
         let signer = trust.signer(Purpose::Change, change.statement(&id).as_bytes(), &signature);
         let signer = signer.map_err(|error| refusal(StatusCode::FORBIDDEN, error.to_string()))?;
-        if signer != Identity::operator(&caller.name, caller.access) {
+        if signer != (Identity { remit: caller.remit, ..Identity::operator(&caller.name, caller.access) }) {
             return Err(refusal(StatusCode::FORBIDDEN, format!("{} sent a change that another signed", caller.name)));
         }
-        Ok(Request { id, change, operator: caller.name, signature })
+        Ok(Request { id, change, operator: caller.name, signature, remit: signer.remit })
     }
 }
 

@@ -40,9 +40,7 @@ pub async fn backup(State(api): State<Api>, _: Changer) -> Result<Json<BackupTex
     (status = 503, body = Answer),
 ))]
 pub async fn old_records(State(api): State<Api>, changer: Changer, body: Body) -> Result<Json<()>, Refusal> {
-    if changer.0.access != Access::Administer {
-        return Err(refusal(StatusCode::FORBIDDEN, "restoring records needs the role administer"));
-    }
+    changer.require_in_full(Access::Administer)?;
     let (records, _share) = api.parse(&changer, body, body::PERIODS).await?;
     // Only the leader is sure to have the restore.
     api.read(|_| ()).await.map(drop)?;

@@ -7,8 +7,9 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
     Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, KeysInUse, ModelQuery, Periods,
-    PeriodsQuery, Preview, Reach, Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Why,
+    PeriodsQuery, Preview, Reach, Relations, Rows, RowsQuery, ShadowQuery, Sites, SitesQuery, Texts, Why,
 };
+use poletop_trust::Access;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -36,10 +37,11 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(periods))
         .routes(routes!(deploys))
         .routes(routes!(program))
+        .routes(routes!(all_programs))
         .routes(routes!(check))
 }
 
-/// The relations of the program in force.
+/// The relations of the programs in force.
 #[utoipa::path(get, path = "/v1/relations", responses((status = 200, body = Relations), (status = 422, body = Answer)))]
 async fn relations(State(api): State<Api>, _: Caller) -> Looked {
     look(api, Question::Relations).await
@@ -116,14 +118,14 @@ async fn reach(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -> 
     look(api, Question::Reach { revision }).await
 }
 
-/// How the shadow program's setpoints would differ, on live readings.
+/// How the setpoints would differ under a shadow program, on live readings.
 #[utoipa::path(get, path = "/v1/shadow", params(ShadowQuery), responses(
     (status = 200, body = Comparison),
     (status = 404, body = Answer, description = "There is no shadow program"),
     (status = 422, body = Answer, description = "It no longer fits the grid model or the facts"),
 ))]
 async fn shadow(State(api): State<Api>, _: Caller, Query(query): Query<ShadowQuery>) -> Looked {
-    look(api, Question::Shadow { most: query.most }).await
+    look(api, Question::Shadow(query)).await
 }
 
 /// The deploys that the keepers still have.
@@ -132,14 +134,24 @@ async fn deploys(State(api): State<Api>, _: Caller) -> Looked {
     api.look(async |now| Json(poletop_inspect::deploys(&now)).into_response()).await
 }
 
-/// The text of the program that was in force at a revision.
+/// The text of `main` at a revision, or with no such program that of the first.
 #[utoipa::path(get, path = "/v1/programs/{revision}", params(("revision" = u64, Path)), responses(
     (status = 200, body = ProgramText),
     (status = 404, body = Answer),
 ))]
 async fn program(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -> Looked {
-    let program = |now| poletop_inspect::program_at(&now, revision).map(|program| (0, program));
-    api.look(async |now| Encoded::of(program(now)).into_response()).await
+    let first = |Texts { mut programs }| (0, programs.remove("main").or(programs.into_values().next()));
+    api.look(async |now| Encoded::of(poletop_inspect::programs_at(&now, revision).map(first)).into_response()).await
+}
+
+/// The texts of all the programs that were in force at a revision.
+#[utoipa::path(get, path = "/v1/programs/{revision}/all", params(("revision" = u64, Path)), responses(
+    (status = 200, body = Texts),
+    (status = 404, body = Answer),
+))]
+async fn all_programs(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -> Looked {
+    let texts = |now| poletop_inspect::programs_at(&now, revision).map(|texts| (0, texts));
+    api.look(async |now| Encoded::of(texts(now)).into_response()).await
 }
 
 /// Checks a draft and, if asked, plans it. Nothing is saved. It needs the role operate, since compiling is real work.
@@ -153,7 +165,7 @@ async fn check(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
     look(api, Question::Check(draft)).await
 }
 
-/// What a deploy, a rollback or a promotion would do to the program's text, and to setpoints on live readings.
+/// What a deploy, a rollback, a removal or a promotion would do to the program's text, and to setpoints on live readings.
 /// Nothing is saved. It needs the role that the change itself would.
 #[utoipa::path(post, path = "/v1/preview", request_body = Change, responses(
     (status = 200, body = Preview, description = "Whether or not the change would be refused"),
@@ -165,11 +177,23 @@ async fn preview(State(api): State<Api>, changer: Changer, body: Body) -> Looked
     let (change, _share) = api.parse(&changer, body, body::CHANGE).await?;
     if !matches!(
         change,
-        Change::Deploy { .. } | Change::PatchGrid { .. } | Change::Rollback { .. } | Change::Promote { .. }
+        Change::Deploy { .. }
+            | Change::PatchGrid { .. }
+            | Change::Rollback { .. }
+            | Change::Remove { .. }
+            | Change::Promote { .. }
     ) {
-        return Err(refusal(StatusCode::BAD_REQUEST, "only a deploy, a rollback or a promotion has a preview"));
+        return Err(refusal(
+            StatusCode::BAD_REQUEST,
+            "only a deploy, a rollback, a removal or a promotion has a preview",
+        ));
     }
     changer.may_make(&change)?;
+    if let Some(remit) = &changer.0.remit
+        && let refusal @ Some(_) = api.snapshot().await?.0.objection_to(&change, remit)
+    {
+        return Ok(Json(Preview { refusal, ..Preview::default() }).into_response());
+    }
     look(api, Question::Preview(serde_json::to_string(&change).expect("a change always encodes"))).await
 }
 
@@ -180,6 +204,7 @@ async fn preview(State(api): State<Api>, changer: Changer, body: Body) -> Looked
     (status = 403, body = Answer),
 ))]
 async fn periods(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
+    changer.require_in_full(Access::Operate)?;
     let (query, _share) = api.parse(&changer, body, body::PERIODS).await?;
     look(api, Question::Periods(query, std::time::SystemTime::now())).await
 }

@@ -15,6 +15,7 @@ mod deadline;
 mod heap;
 mod history;
 mod inspect;
+mod intact;
 mod overrides;
 mod queues;
 mod routes;

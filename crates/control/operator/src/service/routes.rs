@@ -53,6 +53,7 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(history))
         .routes(routes!(programs))
         .routes(routes!(status))
+        .routes(routes!(super::intact::disk_intact))
         .routes(routes!(super::backup::backup))
         .routes(routes!(super::backup::old_records))
         .routes(routes!(super::overrides::overrides))
@@ -147,15 +148,10 @@ async fn history(
     api.history(query).await.map(Json)
 }
 
-/// The text of the program in force, and of the shadow program.
+/// The text of each program in force, and of each shadow.
 #[utoipa::path(get, path = "/v1/programs", responses((status = 200, body = Programs), (status = 503, body = Answer)))]
 async fn programs(State(api): State<Api>, _: Caller) -> Result<Json<Programs>, Refusal> {
-    api.read(|now| Programs {
-        revision: now.revision.0,
-        in_force: now.program().cloned(),
-        shadow: now.shadow().cloned(),
-    })
-    .await
+    api.read(|now| Programs::of(&now)).await
 }
 
 /// This keeper's own view, which it gives even with no leader.
@@ -178,7 +174,9 @@ impl Api {
     }
 
     async fn parse_change(&self, by: &Changer, mut body: Body) -> Result<(SignedChange, Share), Refusal> {
-        let Some(length) = body::length_of_a_large_restore(&body).filter(|_| by.0.access == Access::Administer) else {
+        let Some(length) =
+            body::length_of_a_large_restore(&body).filter(|_| by.require_in_full(Access::Administer).is_ok())
+        else {
             return self.parse(by, body, body::CHANGE).await;
         };
         // An earlier copy of this request may be what takes the memory, and may be saved.

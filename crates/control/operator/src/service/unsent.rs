@@ -54,7 +54,12 @@ mod tests {
         let router = Router::new()
             .fallback(async move || answer)
             .layer(axum::middleware::from_fn_with_state(Arc::<Budget>::default(), limit))
-            .layer(Extension(Some(Caller { name: "view".into(), access: poletop_trust::Access::View, key })));
+            .layer(Extension(Some(Caller {
+                name: "view".into(),
+                access: poletop_trust::Access::View,
+                remit: None,
+                key,
+            })));
         let service = hyper_util::service::TowerToHyperService::new(router);
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let ask = || runtime.block_on(service.call(Request::new(Body::empty()))).unwrap();

@@ -56,7 +56,7 @@ impl Inspectors {
 
     pub async fn answer(&self, snapshot: Snapshot, question: Question) -> Response {
         let Viewers { process, answers } = match question {
-            Question::Shadow { .. } => &self.shadow,
+            Question::Shadow(_) => &self.shadow,
             Question::Check(_) => &self.drafts,
             Question::Preview(_) => &self.previews,
             _ => &self.in_force,

@@ -70,6 +70,7 @@ pub enum Input {
     Bars(Caller, oneshot::Sender<Option<String>>),
     SpareMemory(oneshot::Sender<usize>),
     Status(oneshot::Sender<Status>),
+    DiskIntact(oneshot::Sender<Result<(), String>>),
     Snapshot(oneshot::Sender<Snapshot>),
     Backup(oneshot::Sender<Result<BackupDraft, String>>),
     Replies {
@@ -279,6 +280,10 @@ impl Worker {
                 // It must first learn if it has been paused.
                 self.settle();
                 drop(reply.send(self.keeper.status()));
+            }
+            Input::DiskIntact(reply) => {
+                self.settle();
+                drop(reply.send(self.keeper.vouch_for_disk()));
             }
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Backup(reply) => drop(reply.send(self.keeper.draft_backup())),

@@ -22,7 +22,7 @@ pub use gateways::{GatewayPlan, plan_gateways};
 pub use keys::{Board, Issued, Keys};
 pub use layout::Layout;
 use poletop_language::{Gateways, Grid, Sheet};
-use poletop_trust::{Access, Authority, Profile};
+use poletop_trust::{Access, Authority, Identity, Profile};
 use rayon::prelude::*;
 
 use self::manifest::Manifest;
@@ -39,7 +39,7 @@ pub struct Options {
     /// One folder for all their traces.
     pub traces: Option<PathBuf>,
     /// People to make profiles for, besides the one named after each role.
-    pub operators: Vec<(String, Access)>,
+    pub operators: Vec<Identity>,
     /// The first keepers, if they are not to be chosen.
     pub keepers: Option<Vec<String>>,
 }
@@ -126,8 +126,7 @@ fn check_keepers(named: &[String], membership: &Membership) -> Result<()> {
 /// A revocation goes by name alone, so revoking such a person would shut the node out as well.
 fn check_operator_names(options: &Options, membership: &Membership, gateways: &[GatewayPlan]) -> Result<()> {
     let nodes = || membership.members.iter().map(|it| &it.name).chain(gateways.iter().map(|it| &it.name));
-    for name in Access::ALL.map(Access::word).into_iter().chain(options.operators.iter().map(|(name, _)| name.as_str()))
-    {
+    for name in Access::ALL.map(Access::word).into_iter().chain(options.operators.iter().map(|it| it.name.as_str())) {
         ensure!(
             nodes().all(|node| node != name),
             "`{name}` is the name of both an operator and a controller or gateway"
@@ -136,14 +135,17 @@ fn check_operator_names(options: &Options, membership: &Membership, gateways: &[
     Ok(())
 }
 
-/// A certificate lasts until its name is revoked, so a second one cannot take a role away.
+/// A certificate lasts until its name is revoked, so a second one cannot take a role away, or narrow it.
 fn check_operator_roles(options: &Options, out: &Layout) -> Result<()> {
-    for (name, access) in &options.operators {
-        let held = Profile::load(&out.operator(name)).ok().and_then(|held| held.credentials.identity().role.access());
-        if let Some(held) = held.filter(|held| held > access) {
+    for new in &options.operators {
+        let Ok(held) = Profile::load(&out.operator(&new.name)) else { continue };
+        let Identity { name, role, remit, .. } = held.credentials.identity();
+        let is_narrower = new.remit.as_ref().is_some_and(|new| remit.as_ref().is_none_or(|held| !held.is_within(new)));
+        if role.access() > new.role.access() || is_narrower && role.access() > Some(Access::View) {
+            let over = remit.as_ref().map(|remit| format!(" over {remit}")).unwrap_or_default();
             bail!(
-                "`{name}` has the role {}, and their copy would keep it: `poletop revoke --operator` them, and use a new name",
-                held.word()
+                "`{name}` has the role {}{over}, and their copy would keep it: `poletop revoke --operator` them, and use a new name",
+                role.word()
             );
         }
     }

@@ -146,13 +146,13 @@ impl Writer<'_> {
                 Profile { keepers: keepers.clone(), ..held }.save(&path)?;
             }
         }
-        let standard = Access::ALL.map(|access| (access.word().to_owned(), access));
-        for (name, access) in standard.iter().chain(&self.options.operators) {
-            let (path, identity) = (self.out.operator(name), Identity::operator(name, *access));
+        let standard = Access::ALL.map(|access| Identity::operator(access.word(), access));
+        for identity in standard.iter().chain(&self.options.operators) {
+            let path = self.out.operator(&identity.name);
             let held = Profile::load(&path).ok();
             let certificate = held.as_ref().map(|held| held.credentials.certificate());
-            if !certificate.is_some_and(|it| it.identity == identity && self.authority.has_issued(&it)) {
-                let (historian, credentials) = (held.and_then(|held| held.historian), self.authority.issue(&identity)?);
+            if !certificate.is_some_and(|it| it.identity == *identity && self.authority.has_issued(&it)) {
+                let (historian, credentials) = (held.and_then(|held| held.historian), self.authority.issue(identity)?);
                 Profile { historian, keepers: keepers.clone(), credentials }.save(&path)?;
             }
         }

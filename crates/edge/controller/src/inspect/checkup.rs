@@ -3,7 +3,7 @@
 //! A host that is *well* has nothing at all to tell: it has the slices that the keeper expects, its own sites are well, and it
 //! stands in for no other. Its relay then sums it up with the rest of its area.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_plan::{Command, Input, NodeId, Output, OutputKind, Ranges, Revision, SiteId, Slice};
@@ -11,7 +11,7 @@ use poletop_protocol::message::encode;
 use poletop_protocol::report::{Reading, Report, Source};
 use serde::{Deserialize, Serialize};
 
-use super::{Form, Inspection, Reply, Survey};
+use super::{Form, Inspection, Reply, SiteSurvey, Survey};
 
 /// For each input that declares any, the ranges of its columns.
 pub type InputRanges = Arc<[(Arc<str>, Ranges)]>;
@@ -78,11 +78,18 @@ impl Survey {
     fn vouch_for(&self, slice: &Slice, ranges: &InputRanges) -> Option<(usize, BTreeSet<NodeId>)> {
         let (label, host) = (&slice.label, *slice.label.hosts.first()?);
         let place = self.sites.iter().position(|it| (it.site, it.revision) == (label.site, label.revision))?;
-        if self.sites[place].is_computing == slice.parts.is_empty() || !self.sites[place].refused.is_empty() {
+        let SiteSurvey { is_computing, refused, behind, .. } = &self.sites[place];
+        if *is_computing == slice.parts.is_empty() || !refused.is_empty() || !behind.is_empty() {
             return None;
         }
-        let (mut gateways, mut planned) = (BTreeSet::new(), 0);
-        for (part, leaf) in slice.parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
+        // An output that programs share is reported once, under the latest of their plans.
+        let mut planned = BTreeMap::<_, Revision>::new();
+        for (part, output) in slice.parts.iter().flat_map(|part| part.outputs().map(move |output| (part, output))) {
+            let latest = planned.entry((&output.name, &output.device)).or_default();
+            *latest = part.revision.max(*latest);
+        }
+        let mut gateways = BTreeSet::new();
+        for leaf in slice.parts.iter().flat_map(|part| &part.gateways) {
             let gateway = NodeId::of(&leaf.name);
             let Some(Some(report)) = self.reports.get(&gateway) else { return None };
             let is_well = report.revision == slice.label.revision
@@ -90,17 +97,16 @@ impl Survey {
                 && report.build == self.builds.gateways
                 && report.troubles.is_empty()
                 && leaf.inputs.iter().all(|input| is_read(input, report, ranges))
-                && leaf.outputs.iter().all(|output| is_controlled(output, part.revision, report));
+                && leaf.outputs.iter().all(|it| is_controlled(it, planned[&(&it.name, &it.device)], report));
             if !is_well {
                 return None;
             }
             gateways.insert(gateway);
-            planned += leaf.outputs.len();
         }
         // Any other output is of an older plan.
         let reports = gateways.iter().filter_map(|gateway| self.reports.get(gateway)?.as_ref());
         let reported: usize = reports.flat_map(|report| &report.outputs).map(|output| output.devices.len()).sum();
-        (reported == planned).then_some((place, gateways))
+        (reported == planned.len()).then_some((place, gateways))
     }
 }
 

@@ -16,7 +16,7 @@ use poletop_protocol::history::{Cursor, Pace, Page};
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
-use poletop_protocol::timing::{LONGEST_LEASE, REPEAT};
+use poletop_protocol::timing::{PATIENCE, REPEAT};
 
 use super::{Checkup, SiteSurvey, Survey};
 use crate::outside::Outside;
@@ -24,7 +24,7 @@ use crate::{Instant, Remote};
 
 /// A gateway that was heard this lately may have gone to a standby, whose survey was taken too early to show that. It allows a
 /// lease for the failover, one for this survey, and one for the age of the standby's, which a keeper may have kept.
-const LIVING_FOR: Duration = LONGEST_LEASE.saturating_mul(3);
+const LIVING_FOR: Duration = PATIENCE.saturating_mul(3);
 /// A gateway is silent when it has been asked this often. If a tenth of datagrams are lost, one report in 4,000 is.
 const TRIES: u32 = 5;
 /// However slow its link, a gateway is asked again after this long, so that the keeper is still waiting at the end.

@@ -103,6 +103,8 @@ pub struct SiteSurvey {
     pub silent: Vec<SiteId>,
     /// The gateways whose shares they refuse, as more than their devices could have read.
     pub refused: Vec<NodeId>,
+    /// The gateways that are heard, and have not taken a plan in the time that a change should take.
+    pub behind: Vec<NodeId>,
     /// A checkup found nothing amiss, so its gateways' reports are left out.
     pub is_well: bool,
 }

@@ -186,6 +186,9 @@ impl Controller {
     fn recall(&mut self, plan: PlanName, wanted: Vec<Remote>) -> Vec<u8> {
         let out = &mut self.out;
         out.capture.start(out.now, plan);
+        if wanted.is_empty() {
+            self.parts.renew_early(plan, out.now);
+        }
         let paid_up = self.inquiries.recalled_until.map_or(out.now, |until| until.max(out.now));
         if wanted.is_empty() || paid_up - out.now > RECALLED_BURST {
             return Reply::Recalled(Vec::new()).pack();
@@ -201,6 +204,7 @@ impl Controller {
     /// With the gateways to ask. A standby that is not computing a site leaves its gateways alone.
     fn survey_sites(&self) -> (Vec<SiteSurvey>, BTreeSet<NodeId>) {
         let (mut sites, mut gateways) = (Vec::new(), BTreeSet::new());
+        let plans = self.parts.plans_of_gateways();
         for (&site, slice) in &self.slices {
             let is_computing = self.parts.in_use_at(site, self.out.now).next().is_some();
             let current = || self.parts.in_use_at(site, self.out.now).filter(|&(_, is_current)| is_current);
@@ -212,6 +216,7 @@ impl Controller {
                 is_computing,
                 silent,
                 refused,
+                behind: self.gateways.behind(site, &self.parts, &plans, &self.out),
                 is_well: false,
             });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {

@@ -15,8 +15,18 @@ fn controller() -> Controller {
     let label = Label { site: ME.home_site(), revision: Revision(1), hosts: vec![ME, POLE], depots: vec![DEPOT] };
     let (parts, neighbours, revocations, drops, contacts) = Default::default();
     let (keeps, keepers) = (vec![label.site], vec![KEEPER]);
-    let slice =
-        Slice { label, parts, dropped: <_>::default(), neighbours, keeps, keepers, revocations, drops, contacts };
+    let slice = Slice {
+        label,
+        parts,
+        dropped: <_>::default(),
+        merges_claims: false,
+        neighbours,
+        keeps,
+        keepers,
+        revocations,
+        drops,
+        contacts,
+    };
     let (contacts, keepers, trace) = Default::default();
     let (check_seal, security) = (Box::new(ByName), Box::new(Unsecured { me: ME, is_gateway: false }));
     let config = Config {

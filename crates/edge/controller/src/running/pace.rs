@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_protocol::Stir;
 use poletop_protocol::edge::{Awaiting, Heard, Schedule};
 use poletop_protocol::host::Gist;
-use poletop_protocol::timing::{PACE, TICK};
+use poletop_protocol::timing::{PACE, PATIENCE, TICK};
 
 use super::Running;
 use crate::Instant;
@@ -77,7 +77,7 @@ impl Running {
         let Some(parent) = self.parent.as_ref().filter(|_| self.host.is_used(out.now)) else { return Instant::NEVER };
         let schedule = parent.schedule(&out.links);
         // One gateway whose link is too slow for any lease must not cost the others their answers.
-        let age = (schedule.alarm + schedule.trip + TICK / 2).max(schedule.lease * 3 / 4);
+        let age = (schedule.alarm + schedule.trip + TICK / 2).max(schedule.lease - PATIENCE / 4);
         // An old answer that has only just come shows that the parent is there.
         let lapsing =
             |it: &Heard| (it.came + TICK).min(it.frame.oldest + (schedule.lease - TICK)).max(it.frame.oldest + age);
@@ -115,6 +115,9 @@ impl Running {
             self.host.awaited(),
             self.host.next_note(),
         );
+        // The wave's one answer is to have all its moves.
+        let has_moves = rhythm.step().is_some() && down.stir != self.down.stir;
+        let for_children = if has_moves { for_children.min(self.host.next_note()) } else { for_children };
         let has_own_lane = self.computation.as_ref().is_some_and(|computation| computation.has_own_lane());
         let down = match &self.parent {
             None => for_children,
@@ -131,6 +134,7 @@ impl Running {
                 up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links))
             }
         };
+        let down = down.min(self.computation.as_ref().map_or(Instant::NEVER, |it| it.kept_back_until()));
         due.up = due.up.min(up.max(self.rest.fully));
         due.down = due.down.min(down.max(self.rest.fully));
         due.bands = self.bands_due.max(self.rest.fully);
@@ -156,7 +160,7 @@ impl Running {
         if now < up.min(down).min(bands) {
             return up.min(down).min(bands);
         }
-        let Some(mut computation) = self.take_computation(out) else { return Instant::NEVER };
+        let mut computation = self.computation.take().unwrap_or_default();
         self.look(&mut computation, out);
         if now >= up {
             self.up = Pass::of(gist, gist.above, now);

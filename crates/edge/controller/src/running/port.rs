@@ -64,8 +64,8 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
     };
     let hosts = slice.label.hosts.iter().copied();
     Family {
-        timing: part.timing,
-        part: Channel { plan: part.plan, child: part.position },
+        timing: part.timing.of_frames(),
+        part: Channel { tree: part.tree, child: part.position },
         depth: part.depth,
         me,
         twins: hosts.clone().filter(|&host| host != me).collect(),

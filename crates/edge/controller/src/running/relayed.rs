@@ -1,11 +1,10 @@
 //! What a part's first host has from the parent, its twins have too. A twin uses that only for a pass that it must make anyway.
 
-use poletop_part::Computation;
-use poletop_plan::Band;
+use poletop_plan::{Band, Revision};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Change, Heard};
 
-use super::Running;
+use super::{Computations, Running};
 use crate::Instant;
 use crate::outside::Outside;
 
@@ -19,16 +18,15 @@ impl Running {
     }
 
     /// The parent's answer to pass down. A twin's is never held, so it cannot keep a direct one out.
-    pub(super) fn best_answer(&self, computation: &mut Computation, out: &Outside) -> Option<Heard> {
+    pub(super) fn best_answer(&self, computation: &mut Computations, out: &Outside) -> Option<Heard> {
         let parent = self.parent.as_ref()?;
         if let Some(answer) = self.host.relayed().cloned()
             && let Some(answer) = parent.rank_of(answer.host).map(|rank| Heard { rank, ..answer })
             && parent.prefers(&answer, &out.links)
+            && answer.frame.latest() >= parent.answer().map_or(Revision(0), |held| held.frame.latest())
+            && computation.adopt(&answer.frame, &self.host, out.now)
         {
-            self.adopt_choices(&answer.frame, computation, out.now);
-            if computation.can_join(&answer.frame) {
-                return Some(answer);
-            }
+            return Some(answer);
         }
         parent.answer().cloned()
     }

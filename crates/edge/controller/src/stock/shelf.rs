@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use poletop_plan::{KeyId, Memory, NodeId, PlanName, Revision, Revocations, SealedSlice, SiteId};
+use poletop_plan::{KeyId, Memory, NodeId, Revision, Revocations, SealedSlice, SiteId, TreeName};
 
 use super::{Parcel, version};
 use crate::outside::Outside;
@@ -47,7 +47,7 @@ pub struct Shelved {
     /// The other hosts that have said that it is on their disks.
     pub holders: BTreeSet<NodeId>,
     /// The plans that can be running only if it has begun. They are read when they are first needed.
-    plans: Option<Vec<PlanName>>,
+    plans: Option<Vec<(TreeName, Revision)>>,
 }
 
 impl Shelved {
@@ -59,11 +59,15 @@ impl Shelved {
         self.parcel.pending.is_some()
     }
 
-    fn read_plans(&mut self, memory: Memory) -> &[PlanName] {
+    fn read_plans(&mut self, memory: Memory) -> &[(TreeName, Revision)] {
         let Some(pending) = self.parcel.pending else { return &[] };
         self.plans.get_or_insert_with(|| {
             let parts = self.parcel.slice.open_within(memory).map(|slice| slice.parts).unwrap_or_default();
-            parts.iter().filter(|part| part.revision > pending.replaces).map(|part| part.plan).collect()
+            parts
+                .iter()
+                .filter(|part| part.revision > pending.replaces)
+                .map(|part| (part.tree, part.revision))
+                .collect()
         })
     }
 }
@@ -138,10 +142,11 @@ impl Shelf {
         }
     }
 
-    /// Somebody is running this plan, and this controller has no part of it.
-    pub fn begin_plan(&mut self, plan: PlanName, out: &Outside) {
+    /// Somebody is running a plan of this tree that this controller lacks, and it is no later than that.
+    pub fn begin_plan(&mut self, (tree, latest): (TreeName, Revision), out: &Outside) {
         let mut hosted = self.copies.iter_mut().filter(|(_, copy)| copy.parcel.slice.label.hosts.contains(&out.me));
-        let found = hosted.find_map(|(key, copy)| copy.read_plans(out.memory).contains(&plan).then_some(key.1));
+        let is_it = |plan: &(TreeName, Revision)| plan.0 == tree && plan.1 <= latest;
+        let found = hosted.find_map(|(key, copy)| copy.read_plans(out.memory).iter().any(is_it).then_some(key.1));
         if let Some(revision) = found {
             self.begin(revision, out.now);
         }

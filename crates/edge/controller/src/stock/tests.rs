@@ -42,6 +42,7 @@ pub fn signed(name: &str) -> SignedRevocation {
 fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
     let site = id("pole").home_site();
     Slice {
+        merges_claims: false,
         dropped: <_>::default(),
         label: Label { site, revision: Revision(revision), hosts: vec![id("pole")], depots: vec![id("depot")] },
         parts: Vec::new(),

@@ -23,6 +23,8 @@ pub struct Config {
     pub data: PathBuf,
     /// UDP. Controllers only ever answer a gateway, so any port will do, and that is the default.
     pub listen: Option<SocketAddr>,
+    /// The longest that it stays silent to a host, in seconds. 0 is for a network with no NAT, and saves 7 B/s.
+    pub keepalive_s: Option<u8>,
     // This and the next two are off by default. A controller's `Config` says what each gains, why, and when to turn it
     // on.
     /// TCP, for Prometheus.

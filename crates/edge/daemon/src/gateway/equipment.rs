@@ -95,6 +95,7 @@ impl Equipment {
                 Event::WriteOnly(outputs) => gateway.set_write_only(move |device, output| {
                     outputs.get(device).is_some_and(|outputs| outputs.iter().any(|it| **it == *output))
                 }),
+                Event::OwnTimer(device, timer) => gateway.handle_own_timer(device, timer),
                 Event::Clamps(clamps) => gateway.set_clamps(clamps),
                 Event::Moved { device, output, version, value } => gateway.handle_move(device, output, version, value),
                 Event::LetGo(device) => {

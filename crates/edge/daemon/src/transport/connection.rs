@@ -126,7 +126,7 @@ impl Connection {
     pub fn close(&mut self, now: Instant, reason: &'static str, wire: &mut Wire) {
         self.quic.close(now, VarInt::from_u32(0), Bytes::from_static(reason.as_bytes()));
         if let Some(transmit) = self.quic.poll_transmit(now, 1, wire.buffer()) {
-            wire.send(&transmit);
+            wire.send(now, &transmit);
         }
     }
 
@@ -139,7 +139,7 @@ impl Connection {
             self.outbox.write(now, &mut self.quic, limits);
         }
         while let Some(transmit) = self.quic.poll_transmit(now, 1, wire.buffer()) {
-            wire.send(&transmit);
+            wire.send(now, &transmit);
             self.next_ping = self.next_ping.max(now + STALL_PING);
         }
     }

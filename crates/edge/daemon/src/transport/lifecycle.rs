@@ -40,7 +40,7 @@ impl Transport {
         match verdict {
             Verdict::Accept => self.accept(now, incoming),
             Verdict::Retry => match self.endpoint.retry(incoming, self.wire.buffer()) {
-                Ok(transmit) => self.wire.send(&transmit),
+                Ok(transmit) => self.wire.send(now, &transmit),
                 Err(error) => self.endpoint.ignore(error.into_incoming()),
             },
             Verdict::Ignore => self.endpoint.ignore(incoming),
@@ -58,7 +58,7 @@ impl Transport {
                 self.attend(now, handle);
             }
             Err(AcceptError { cause, response: Some(transmit) }) => {
-                self.wire.send(&transmit);
+                self.wire.send(now, &transmit);
                 self.count_refusal(address, &cause);
             }
             // It could not be decrypted, as happens to the later packets of a handshake that we have given up.

@@ -12,6 +12,7 @@ mod peer;
 mod settings;
 mod window;
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -21,6 +22,7 @@ use bulk::Limits;
 use connection::{Change, Connection, Stage};
 use peer::Peer;
 use poletop_plan::{Contact, Floors, NodeId};
+use poletop_protocol::link::{Datagram, Paths, Route};
 use poletop_trust::{Credentials, Role};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Transmit};
 use rustc_hash::FxHashMap;
@@ -72,6 +74,8 @@ type SendTo = Box<dyn FnMut(SocketAddr, &[u8]) + Send>;
 /// The way out.
 struct Wire {
     send_to: SendTo,
+    paths: Paths,
+    began: Instant,
     buffer: Vec<u8>,
     packets: u64,
     bytes: u64,
@@ -83,10 +87,31 @@ impl Wire {
         &mut self.buffer
     }
 
-    fn send(&mut self, transmit: &Transmit) {
-        (self.send_to)(transmit.destination, &self.buffer[..transmit.size]);
-        self.packets += 1;
-        self.bytes += transmit.size as u64;
+    fn send(&mut self, now: Instant, transmit: &Transmit) {
+        let (to, datagram) = (transmit.destination, &self.buffer[..transmit.size]);
+        if self.paths.lets_pass(self.clock(now), Route::Origin(to), datagram) {
+            (self.send_to)(to, datagram);
+            (self.packets, self.bytes) = (self.packets + 1, self.bytes + datagram.len() as u64);
+        }
+        self.send_for_paths();
+    }
+
+    /// Gives the datagram that this packet is, or completes.
+    fn receive<'a>(&mut self, now: Instant, from: SocketAddr, packet: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let datagram = self.paths.receive(self.clock(now), from, packet);
+        self.send_for_paths();
+        datagram
+    }
+
+    fn send_for_paths(&mut self) {
+        while let Some(Datagram { to: Route::Origin(to), bytes }) = self.paths.poll_datagram() {
+            (self.send_to)(to, &bytes);
+            (self.packets, self.bytes) = (self.packets + 1, self.bytes + bytes.len() as u64);
+        }
+    }
+
+    fn clock(&self, now: Instant) -> poletop_protocol::Instant {
+        poletop_protocol::Instant(0) + now.saturating_duration_since(self.began)
     }
 }
 
@@ -101,7 +126,14 @@ impl Transport {
             id: NodeId::of(&credentials.identity().name),
             endpoint: settings::endpoint(&credentials),
             credentials,
-            wire: Wire { send_to: Box::new(send_to), buffer: Vec::new(), packets: 0, bytes: 0 },
+            wire: Wire {
+                send_to: Box::new(send_to),
+                paths: Paths::under_quic(),
+                began: now,
+                buffer: Vec::new(),
+                packets: 0,
+                bytes: 0,
+            },
             connections: FxHashMap::default(),
             peers: FxHashMap::default(),
             revoked: BTreeSet::new(),
@@ -181,10 +213,11 @@ impl Transport {
     pub fn handle_udp(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
         self.counters.udp_in += 1;
         self.counters.udp_bytes_in += bytes.len() as u64;
+        let Some(bytes) = self.wire.receive(now, from, bytes) else { return };
         if bytes.len() > settings::MAX_UDP.into() {
             return self.counters.stray += 1;
         }
-        match self.endpoint.handle(now, from, None, None, bytes.into(), self.wire.buffer()) {
+        match self.endpoint.handle(now, from, None, None, (*bytes).into(), self.wire.buffer()) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 self.connection(handle).handle_event(now, event);
                 self.attend(now, handle);
@@ -192,7 +225,7 @@ impl Transport {
             Some(DatagramEvent::NewConnection(incoming)) => self.answer(now, incoming),
             Some(DatagramEvent::Response(transmit)) => {
                 self.counters.stray += 1;
-                self.wire.send(&transmit);
+                self.wire.send(now, &transmit);
             }
             None => self.counters.stray += 1,
         }

@@ -284,6 +284,7 @@ impl Caller {
     pub fn send_slice(&mut self, revision: u64, revoked: &[SignedRevocation]) {
         let site = node_id().home_site();
         let slice = Slice {
+            merges_claims: false,
             dropped: <_>::default(),
             label: Label { site, revision: Revision(revision), hosts: vec![node_id()], depots: Vec::new() },
             parts: Vec::new(),

@@ -61,12 +61,17 @@ fn each_packet_leaves_at_once_and_alone_whatever_has_been_lost() {
     let mut mesh = Mesh::new(&[Substation, Pole], lossless(standard()));
     mesh.exchange(TICK, ms(2_000));
     mesh.cut(0, true);
+    let mut besides = Vec::new();
     for _ in 0..100 {
         for length in [1, 1, MAX_PACKET, MAX_PACKET, MAX_PACKET] {
-            assert_eq!(mesh.packet(0, 1, vec![7; length]), 1);
+            let sent = mesh.packet(0, 1, vec![7; length]);
+            assert!((length + 16..length + 64).contains(&sent[0]), "{sent:?}");
+            besides.extend_from_slice(&sent[1..]);
         }
         mesh.wait(TICK);
     }
+    // Nothing else is sent but a question of each of its two routes, twice a second at most.
+    assert!(besides.len() <= 80 && besides.iter().all(|&length| length == 9), "{besides:?}");
 }
 
 #[test]
@@ -305,4 +310,32 @@ fn a_message_for_a_peer_that_has_restarted_is_sent_again_to_its_new_start() {
     mesh.bulk(0, 1, vec![2; 100]);
     mesh.wait(ms(1_000));
     assert!(matches!(mesh.messages()[..], [(_, [1]), (_, [2, ..])]));
+}
+
+#[test]
+fn streams_and_sessions_cross_a_path_of_576_bytes_from_the_start_or_when_it_narrows_under_them() {
+    for (seed, is_late) in (1..=10).zip([false, true].into_iter().cycle()) {
+        let mut mesh = Mesh::seeded(&[Substation; 2], standard(), seed);
+        let send_for = |mesh: &mut Mesh, seconds: u8| {
+            for turn in 0..seconds * 5 {
+                mesh.bulk(0, 1, vec![turn; 5_000]);
+                mesh.packet(1, 0, vec![turn; MAX_PACKET]);
+                mesh.wait(TICK);
+            }
+        };
+        send_for(&mut mesh, if is_late { 3 } else { 0 });
+        let change = poletop_scenario::ConditionsChange { mtu: Some(576.0), ..Default::default() };
+        mesh.network.change(&poletop_scenario::NetworkChange::Conditions { event: 1, controllers: vec![0], change });
+        let narrowed = mesh.time;
+        send_for(&mut mesh, 8);
+        let since = || mesh.heard.iter().filter(|(at, ..)| *at > narrowed + ms(50));
+        let first = [true, false].map(|is_bulk| {
+            let mut arrivals = since().filter(|it| {
+                if is_bulk { matches!(it.2, Event::Bulk(_)) } else { matches!(it.2, Event::Packet { .. }) }
+            });
+            (arrivals.next().map(|it| it.0 - narrowed), arrivals.count())
+        });
+        println!("seed {seed}, late {is_late}: the first stream and datagram came after, and how many more: {first:?}");
+        assert!(first.iter().all(|&(after, more)| after < Some(ms(2_000)) && more >= 28), "seed {seed}: {first:?}");
+    }
 }

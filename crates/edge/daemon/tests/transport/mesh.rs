@@ -123,8 +123,8 @@ impl Mesh {
         &mut self.links[end]
     }
 
-    /// Sends what the end's sessions have for the network, and says how many datagrams that was.
-    fn flush(&mut self, from: usize) -> usize {
+    /// Sends what the end's sessions have for the network, and gives the length of each packet.
+    fn flush(&mut self, from: usize) -> Vec<usize> {
         self.links[from].flush();
         let datagrams: Vec<_> = std::iter::from_fn(|| self.links[from].poll_datagram()).collect();
         for datagram in &datagrams {
@@ -134,10 +134,10 @@ impl Mesh {
             };
             self.sent.0.send(Packet { from, to, bytes: datagram.bytes.clone(), travelling: true }).unwrap();
         }
-        datagrams.len()
+        datagrams.iter().map(|datagram| datagram.bytes.len()).collect()
     }
 
-    pub fn packet(&mut self, from: usize, to: usize, bytes: Vec<u8>) -> usize {
+    pub fn packet(&mut self, from: usize, to: usize, bytes: Vec<u8>) -> Vec<usize> {
         self.links(from).upkeep();
         self.links(from).send(id(to), poletop_protocol::Message::Question(bytes));
         self.flush(from)

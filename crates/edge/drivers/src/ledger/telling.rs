@@ -7,6 +7,7 @@ use poletop_plan::DeviceName;
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::overrides::Allowed;
 use poletop_plan::vocabulary::{BOUNDS_OF_POWER, DISCHARGE, LIMIT};
+use poletop_plan::write::OwnTimer;
 
 use super::{Entry, Ledger};
 use crate::interface::OutputName;
@@ -129,6 +130,15 @@ impl Ledger {
     pub fn note_idle(&self, device: &DeviceName) {
         for output in BOUNDS_OF_POWER {
             self.learn(&(device.clone(), output.into()), |entry| entry.findings.witness.note_idle(now()));
+        }
+    }
+
+    pub fn note_own_timer(&self, device: &DeviceName, timer: Option<OwnTimer>) {
+        let mut told = self.own_timers.borrow_mut();
+        if told.get(device) != timer.as_ref() {
+            told.remove(device);
+            told.extend(timer.clone().map(|timer| (device.clone(), timer)));
+            self.report(Event::OwnTimer(device.clone(), timer));
         }
     }
 

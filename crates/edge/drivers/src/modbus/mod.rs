@@ -35,6 +35,7 @@ pub use lines::{Lines, SharedLine};
 pub use medium::Medium;
 pub use output::lapse_of;
 use poletop_number::Number;
+use poletop_plan::write::OwnTimer;
 pub use session::{Session, WATCH};
 use tokio::sync::Notify;
 
@@ -114,6 +115,10 @@ pub trait Equipment {
     /// Whether its timer shows that it has a value in force which was meant to stay.
     fn has_no_lease(&self, _output: &str) -> bool {
         false
+    }
+
+    fn own_timer(&self) -> Option<OwnTimer> {
+        None
     }
 
     fn shows_a_timer(&self, _output: &str) -> bool {

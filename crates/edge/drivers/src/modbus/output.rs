@@ -8,12 +8,11 @@ use poletop_plan::overrides::Allowed;
 use super::Equipment;
 use super::late::Left;
 use crate::witness::Sight;
-use crate::{Lease, Source, Status, Write};
+use crate::{Hold, Lease, Source, Status, Write};
 
 /// How long a value is left alone after the device has refused it.
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
-/// A device may take this long to show a value. It is also the life of a lease. So if a command is still given after its
-/// device has differed for this long, it rests on readings from after the device began to differ.
+/// A device may take this long to show a value.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A gateway that has the device would have written it within this long of its showing no setpoint.
 const LONG_VACANT: Duration = Duration::from_secs(1);
@@ -66,7 +65,12 @@ impl Output {
     /// What the device should be brought to, if anything. In place of a value that it will not take, that is the
     /// fail-safe, since it would otherwise keep an older one.
     pub fn wanted(&self, write: Write, has_arrived: bool, now: Duration) -> Option<Write> {
-        if write.hold.is_some() && (write.is_left_alone(now) || has_arrived && !self.has_long_differed(now)) {
+        // A command is put right only if it rests on readings from after the device began to differ.
+        let is_put_right = |hold: Hold<_>| {
+            self.has_long_differed(now)
+                && self.differs_since.is_some_and(|since| since + hold.lease <= hold.asked_until)
+        };
+        if write.hold.is_some_and(|hold| write.is_left_alone(now) || has_arrived && !is_put_right(hold)) {
             return None;
         }
         let may_try = |write: &Write| self.refusal_of(write.value_at(now)).is_none_or(|again| again <= now);

@@ -372,8 +372,9 @@ impl Writer {
     pub fn judge(&mut self, equipment: &impl Equipment) {
         let is_shown = equipment.lacks(LIMIT).is_none() && equipment.shown(LIMIT).is_some();
         (self.shows_its_limit, self.has_read_back) = (self.shows_its_limit.max(Some(is_shown)), true);
-        let ledger = self.seat.ledger.clone();
-        for name in ledger.outputs_of(&self.seat.unit.device) {
+        let (ledger, device) = (self.seat.ledger.clone(), &self.seat.unit.device);
+        ledger.note_own_timer(device, equipment.own_timer().filter(|_| !ledger.roster.hides_its_timer(device)));
+        for name in ledger.outputs_of(device) {
             let sight = self.output(&name).look(&name.1, equipment);
             ledger.note_sight(&name, sight, now());
             self.output(&name).left.note_sight(sight);

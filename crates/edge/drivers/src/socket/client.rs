@@ -314,7 +314,7 @@ impl Client {
             Some((known, true)) if !known.has_expired(now()) => Some(ToClient::renew(&write)),
             Some(_) => Some(ToClient::write(&write, false)),
             None if state.known.get(output).is_some_and(still_holds_it) => Some(ToClient::write(&write, false)),
-            None => Some(ToClient::write(&write, !write.hold.is_some_and(|hold| hold.may_be_in_force))),
+            None => Some(ToClient::write(&write, !write.may_be_in_force())),
         };
         if let Some(mut line) = message.map(|message| message.to_line()) {
             let sent = self.send(&line)?;

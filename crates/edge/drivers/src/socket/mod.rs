@@ -18,6 +18,7 @@ use client::Client;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT};
+use poletop_plan::write::OwnTimer;
 use protocol::{FromClient, ToClient};
 use socket2::Socket;
 use tokio::io::Interest;
@@ -191,7 +192,9 @@ impl Server {
             Ok(device)
         };
         match serde_json::from_slice(line)? {
-            FromClient::Offer { devices, outputs, identities } => self.offer(client, &devices, outputs, &identities)?,
+            FromClient::Offer { devices, outputs, identities, own_timer } => {
+                self.offer(client, &devices, (outputs, own_timer), &identities)?
+            }
             FromClient::Watch {} => client.watch(),
             FromClient::Readings { taken, readings } => {
                 let taken = protocol::past_time(taken)?;
@@ -232,7 +235,7 @@ impl Server {
         &self,
         client: &Rc<Client>,
         devices: &[String],
-        outputs: Option<Arc<[Arc<str>]>>,
+        (outputs, has_own_timer): (Option<Arc<[Arc<str>]>>, bool),
         identities: &BTreeMap<String, String>,
     ) -> Result<()> {
         let named = BTreeSet::from_iter(devices);
@@ -255,6 +258,8 @@ impl Server {
                 }),
                 None => outputs.clone(),
             };
+            let timer = has_own_timer.then(|| OwnTimer { outputs: outputs.clone(), ..OwnTimer::default() });
+            self.ledger.note_own_timer(&device, timer);
             self.take_offer(device, Offer { client: client.clone(), outputs, identity, stranger: None });
         }
         Ok(())

@@ -23,6 +23,8 @@ pub enum FromClient {
         outputs: Option<Arc<[Arc<str>]>>,
         #[serde(default)]
         identities: BTreeMap<String, String>,
+        #[serde(default)]
+        own_timer: bool,
     },
     Watch {},
     Readings {

@@ -188,6 +188,7 @@ impl Controls {
         let Ok(control) = &mut self.each[at] else { return Ok(false) };
         control.must_send = turn.must_send;
         let mut request = control.next_request(write, turn.time_for_a_write(), now);
+        quirks.extend(control.has_a_short_timer().then_some(Quirk::ShortTimer));
         if let (None, Some(left)) = (&request, &mut self.leftovers[at]) {
             if let Some(request) = left.next_request(control, write, now) {
                 let outcome = self.habits.send(turn, &mut left.control, request, quirks).await;
@@ -235,6 +236,8 @@ impl Habits {
         if is_illegal(&error) && control.may_have_a_fixed_switch(&request) {
             quirks.insert(Quirk::FixedSwitch);
             control.note_fixed_switch(request, now);
+        } else if is_illegal(&error) && control.shorten_the_timer(&request) {
+            quirks.insert(Quirk::ShortTimer);
         } else if is_illegal(&error) && control.do_without(&request) {
             self.absent.insert(request.address);
         } else if !control.failed(&request, &error, now) {

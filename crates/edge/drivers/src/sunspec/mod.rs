@@ -26,6 +26,7 @@ use measurements::{Frame, KnownPhases};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::vocabulary::{LIMIT, POWER, REACTIVE, VOLTAGE};
+use poletop_plan::write::OwnTimer;
 use quirks::Quirks;
 use ratings::{Ratings, read_available_kw};
 use reader::Reader;
@@ -304,6 +305,13 @@ impl Equipment for Inverter {
 
     fn is_below(&self, output: &str, value: Number) -> bool {
         self.read_back(output).is_some_and(|control| control.stays_below(value))
+    }
+
+    fn own_timer(&self) -> Option<OwnTimer> {
+        let timers =
+            OUTPUTS.into_iter().filter_map(|output| Some((output, self.control(output)?.shortest_own_timer()?)));
+        let outputs = Some(timers.clone().map(|(output, _)| output.into()).collect());
+        Some(OwnTimer { outputs, shortest: timers.map(|(_, shortest)| shortest).max()? })
     }
 
     fn shows_a_timer(&self, output: &str) -> bool {

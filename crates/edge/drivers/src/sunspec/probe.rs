@@ -277,7 +277,7 @@ impl Inverter {
                 revision: Revision(0),
                 version: 0,
                 host: "probe".into(),
-                lease: Some(Lease { failsafe, expires: now() + LEASE }),
+                lease: Some(Lease::new(failsafe, now() + LEASE)),
                 hold: None,
             };
             match self.step(turn, ledger, &write).await {

@@ -18,6 +18,7 @@ pub enum Quirk {
     FixedSwitch,
     ShortWrites,
     NoFunction16,
+    ShortTimer,
 }
 
 impl Quirk {
@@ -34,6 +35,10 @@ impl Quirk {
             FixedSwitch => ("a control's `Ena` point cannot be written", "only the value is set"),
             ShortWrites => ("it does not take a whole control at once", "each point is written by itself"),
             NoFunction16 => ("it does not take function 16", "function 6 is used"),
+            ShortTimer => (
+                "it does not hold a reversion timer as long as the lease",
+                "a shorter one is kept going, and it reverts that soon if its gateway stops",
+            ),
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-/// The timer of a device that has lately been too busy for a write. No lease asks for more.
-const WHILE_BUSY_S: u64 = 3;
+/// The usual lease asks for no longer a timer than this. It is also the least for a device that has lately been too busy for a write.
+pub const SHORT_S: u16 = 3;
 /// For how long a device that has answered "busy" is expected to do so again.
 const BUSY_MEMORY: Duration = Duration::from_secs(60);
 /// A timer that has only this long left may end before a request can start it again.
@@ -22,6 +22,8 @@ pub enum Timer {
 pub struct Pace {
     pub slowest_answer: Duration,
     pub is_busy: bool,
+    /// The longest timer that it holds, if it has failed to hold one.
+    pub longest_s: Option<u16>,
 }
 
 /// What a device's "busy" answers have shown. A longer timer keeps a setpoint past its lease if the gateway dies, so one that
@@ -76,7 +78,8 @@ impl Timer {
         };
         let rounded_up = |time: Duration| time.as_secs() + u64::from(time.subsec_nanos() > 0);
         let following = if leads_to_failsafe { left.as_secs() } else { rounded_up(left) };
-        let wanted = if pace.is_busy { WHILE_BUSY_S } else { following.min(WHILE_BUSY_S) };
+        let following = following.min(pace.longest_s.unwrap_or(u16::MAX).into());
+        let wanted = if pace.is_busy { following.max(SHORT_S.into()) } else { following };
         wanted.max(rounded_up(write_gap.max(pace.slowest_answer) * REQUESTS_IN_A_TIMER)).clamp(1, 3_600) as u16
     }
 }
@@ -86,7 +89,7 @@ mod tests {
     use super::*;
 
     fn seconds(left_ms: u64, answer_ms: u64) -> [u16; 2] {
-        let pace = Pace { slowest_answer: Duration::from_millis(answer_ms), is_busy: false };
+        let pace = Pace { slowest_answer: Duration::from_millis(answer_ms), ..Pace::default() };
         let timer = Timer::FollowsLease { write_gap: Duration::ZERO };
         [true, false].map(|leads_to_failsafe| timer.seconds(Duration::from_millis(left_ms), leads_to_failsafe, pace))
     }
@@ -94,6 +97,11 @@ mod tests {
     #[test]
     fn it_ends_in_the_last_second_of_the_lease_if_it_leads_to_the_failsafe_and_otherwise_in_the_next() {
         assert_eq!([300, 1_000, 1_700, 2_000].map(|left_ms| seconds(left_ms, 5)), [[1, 1], [1, 1], [1, 2], [2, 2]]);
+    }
+
+    #[test]
+    fn it_follows_a_long_lease() {
+        assert_eq!([59_700, 3_590_500].map(|left_ms| seconds(left_ms, 5)), [[59, 60], [3_590, 3_591]]);
     }
 
     #[test]

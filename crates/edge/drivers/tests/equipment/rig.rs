@@ -41,7 +41,7 @@ pub fn rule(id: &str, output: &str, value: f64, lease: Duration) -> Write {
         revision: Revision(3),
         version: 1,
         host: "p1".into(),
-        lease: Some(Lease { failsafe: Number::from_f64(1.5), expires: now() + lease }),
+        lease: Some(Lease::new(Number::from_f64(1.5), now() + lease)),
         hold: None,
     }
 }
@@ -53,7 +53,13 @@ pub fn lapse(id: &str) -> Write {
 
 /// A command to an output that is declared `hold`, which the rules give for so long.
 pub fn command(id: &str, output: &str, value: f64, asked_for: Duration, may_be_in_force: bool) -> Write {
-    let hold = Some(Hold { asked_until: now() + asked_for, may_be_in_force, earlier: None, number: None });
+    let hold = Some(Hold {
+        asked_until: now() + asked_for,
+        lease: poletop_plan::Timing::USUAL.lease(),
+        may_be_in_force,
+        earlier: None,
+        number: None,
+    });
     Write { lease: None, hold, ..rule(id, output, value, LONG) }
 }
 
@@ -73,6 +79,7 @@ pub struct Gateway {
     troubles: BTreeMap<String, Option<Trouble>>,
     pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
+    pub own_timers: std::collections::BTreeSet<String>,
     pub let_go: Vec<DeviceName>,
     pub late_renewals: Vec<u64>,
     pub evidence: Vec<Evidence>,
@@ -117,6 +124,7 @@ impl Gateway {
             late_renewals: Vec::new(),
             evidence: Vec::new(),
             deliveries: Vec::new(),
+            own_timers: Default::default(),
             last_sending: None,
         }
     }
@@ -130,6 +138,7 @@ impl Gateway {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
                 Event::WriteOnly(_) | Event::Clamps(_) => {}
+                Event::OwnTimer(device, timer) => self.own_timers.extend(timer.map(|_| device.id.to_string())),
                 Event::Evidence { evidence, .. } => self.evidence.push(evidence),
                 Event::Delivery { device, output, version, sending } => {
                     if sending.delivery == Delivery::Pending && !self.is_disk_full {

@@ -241,3 +241,22 @@ fn an_unnumbered_failsafe_is_written_for_good_but_is_not_kept_in_force() {
         assert_another_gateway_has_its_way(&mut line, &mut gateway);
     }
 }
+
+#[test]
+fn a_timer_that_follows_a_long_lease_outlasts_its_gateway_and_the_next_start_writes_no_value() {
+    let mut line = Equipment::start(false, &["704", "123"]);
+    let config = line.entry("sunspec", "a", 1, "") + &line.entry("sunspec", "b", 2, "");
+    for _start in 0..2 {
+        let (mut gateway, before) = (Gateway::start(&config), written(&line.log(1), "WMaxLimPctRvrtTms").len());
+        gateway.await_more("a", 2);
+        let mut write = rule("a", "limit", 4.0, LONG);
+        write.lease.as_mut().unwrap().longest = LONG;
+        gateway.drivers.write(write);
+        until(|| written(&line.log(1), "WMaxLimPctRvrtTms").len() > before);
+        gateway.await_more("b", 5);
+        assert_eq!(Vec::from_iter(&gateway.own_timers), ["a"], "model 123 would go to full power");
+    }
+    assert_eq!(written(&line.log(1), "WMaxLimPct"), [800]);
+    let timers = written(&line.log(1), "WMaxLimPctRvrtTms");
+    assert!(timers.len() == 2 && timers.iter().all(|seconds| (590..=600).contains(seconds)), "{timers:?}");
+}

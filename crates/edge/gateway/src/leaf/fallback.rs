@@ -9,12 +9,13 @@ use poletop_protocol::leaf::Values;
 use super::Charge;
 use crate::Instant;
 use crate::devices::Devices;
+use crate::outputs::PortId;
 use crate::outside::Outside;
 
 pub struct Fallback {
     evaluator: Evaluator,
     /// The port of each output.
-    ports: Vec<usize>,
+    ports: Vec<PortId>,
     /// The place of each input that it reads, with the row that it last followed.
     rows: Vec<(usize, Option<Values>)>,
     /// The editions of the schedules and of the states then, and the duty's last frame.
@@ -31,7 +32,7 @@ impl Fallback {
         let mut fallback = Fallback {
             rows: read.range(..duty.inputs.len() as CellId).map(|&place| (place as usize, None)).collect(),
             evaluator: Evaluator::within(circuit.into(), out.memory).skipping_faults(),
-            ports: duty.outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
+            ports: duty.outputs.iter().map(|output| devices.outputs.port_of(&duty.program, output, out.now)).collect(),
             followed: None,
             awaited_until: None,
         };
@@ -62,7 +63,7 @@ impl Fallback {
             return;
         }
         for (place, row) in &mut self.rows {
-            *row = devices.read_bound(&duty.inputs[*place], *as_of, now);
+            *row = devices.read_bound((&duty.inputs[*place], duty.timing), *as_of, now);
             self.evaluator.set_reading(*place, row.as_deref());
         }
         for (place, (output, &port)) in duty.outputs.iter().zip(&self.ports).enumerate() {

@@ -1,83 +1,64 @@
 //! The gateway as a leaf of one scope's tree: it sends up what its rules make of its readings, and computes its commands from the answer.
 //!
-//! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
-//! that covers as many gateways as the old. The old leaf then sends only while a host answers it, for the gateways that have not moved.
-//! [`rollout`](crate::rollout) says how long that may take.
+//! When the plan changes, the old one and the new run side by side on the leaf's one edge. Each output moves to the new plan, for good, once
+//! that covers as many gateways as the old. [`rollout`](crate::rollout) says how long that may take. Only a tree of another shape brings another leaf,
+//! and the old leaf then sends while a host calls it, for the gateways that have not moved.
 //!
-//! This file has the leaf's life and its edge. `running` has its rules, between `reading` and `obeying`.
+//! This file has the leaf's edge and its answers, and `reporting` its frames. Each `plan` has `running` rules, between `reading` and `obeying`.
 
+mod drift;
 mod fallback;
 mod obeying;
+mod plan;
 mod reading;
+mod reporting;
 mod running;
 mod shortfall;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use fallback::Fallback;
-use obeying::Moved;
+use plan::{Charge, Plan};
 use poletop_part::Received;
-use poletop_plan::{Assignment, Contact, Duty, NodeId, Revision};
+use poletop_plan::{Assignment, Contact, Duty, Input, NodeId, Ranges, Revision};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
+use poletop_protocol::plans::{Revisions, Unserved, most_words_of_all};
 use poletop_protocol::report::GatewayStep;
-use poletop_protocol::timing::{SOONEST, TICK};
+use poletop_protocol::timing::{PATIENCE, SOONEST, TICK};
+use reporting::Currency;
 use running::{Answer, Running, Served};
+use smallvec::SmallVec;
 
+use crate::Instant;
 use crate::devices::Devices;
-use crate::outputs::{Outputs, Port};
+use crate::outputs::Outputs;
 use crate::outside::Outside;
-use crate::rollout::OVERLAP;
-use crate::saves::LONGEST_DELIVERY;
-use crate::{Instant, Trace};
 
-/// How long a plan from before a revocation is kept, whatever is on it.
-const DOUBTED_OVERLAP: Duration = Duration::from_secs(10);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
 const WARNING: Duration = Duration::from_millis(300);
 
-/// One duty of the gateway's assignment: the inputs and outputs that it has in one scope, under one plan.
 pub struct Leaf {
-    charge: Charge,
+    /// In order of revision. There is at least one.
+    plans: Vec<Plan>,
     hosts: Vec<Contact>,
     edge: Child,
+    unserved: Unserved,
+    /// When a host's note last came, or else when it began.
+    heard: Instant,
+    /// What its last frame said: the plans that it wants, and whether it may lack one.
+    said: (Revisions, Currency),
     /// The answers that have come since it was last served, in order.
     arrived: Vec<Heard>,
     /// If the last answer was refused: when to ask for younger readings, and how young. The next may be taken without.
-    refused: Option<(Instant, Instant)>,
-    /// When it or any host last had a use for it.
-    used: Instant,
-    /// When an assignment came that does not have it.
-    superseded: Option<Instant>,
-    /// When an assignment came that follows a revocation, and does not have it. A thief may have sealed this one.
-    doubted: Option<Instant>,
-    /// `None` if the duty has no rules that can be run.
-    running: Option<Running>,
-    fallback: Option<Box<Fallback>>,
+    doubt: Option<(Instant, Instant)>,
 }
 
-/// A duty, as it was taken up.
-struct Charge {
-    duty: Duty,
-    /// Names it in traces.
-    number: u64,
-    started: Instant,
-    /// When its outputs leave older plans, whatever they lose by it.
-    deadline: Instant,
-    /// The revision of the last assignment that had it, which says what its states are.
-    as_of: Revision,
-    /// See [`Frame::left_for`].
-    left_for: Revision,
-}
-
-impl Charge {
-    fn lease(&self) -> Duration {
-        self.duty.timing.lease()
-    }
+fn channel_of(duty: &Duty) -> Channel {
+    Channel { tree: duty.tree, child: duty.position }
 }
 
 impl Leaf {
@@ -88,101 +69,105 @@ impl Leaf {
         devices: &mut Devices,
         out: &mut Outside,
     ) -> Leaf {
-        let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
-        let (plan, revision, timing, channel) =
-            (*plan, *revision, duty.timing, Channel { plan: *plan, child: duty.position });
-        out.trace(|| Trace::Started {
-            part: number,
-            plan,
-            revision,
-            inputs: inputs.to_vec(),
-            outputs: outputs.to_vec(),
-        });
-        let charge =
-            Charge { duty, number, started: out.now, deadline, as_of: assignment.revision, left_for: Revision(0) };
+        out.links.date_frames_for(duty.timing.of_frames().lease());
+        let (hosts, revisions) = (assignment.hosts.clone(), (assignment.revision, duty.revision));
         Leaf {
-            running: Running::new(&charge, &mut devices.outputs, out),
-            fallback: Fallback::new(&charge, devices, out).map(Box::new),
-            charge,
-            hosts: assignment.hosts.clone(),
-            edge: Child::new(channel, assignment.hosts.iter().map(Contact::id).collect(), Role::Gateway, timing),
+            edge: Child::new(channel_of(&duty), hosts.iter().map(Contact::id).collect(), Role::Gateway, duty.timing),
+            plans: vec![Plan::new(duty, revisions, deadline, devices, out)],
+            hosts,
+            unserved: Unserved::NOT,
+            heard: out.now,
+            said: (Revisions::new(), Currency::Current),
             arrived: Vec::new(),
-            refused: None,
-            used: out.now,
-            superseded: None,
-            doubted: None,
+            doubt: None,
         }
+    }
+
+    /// Whether the duty is of its tree. Only a thief would give that another timing.
+    pub fn is_for(&self, duty: &Duty) -> bool {
+        self.channel() == channel_of(duty) && self.newest().charge.duty.timing == duty.timing
+    }
+
+    /// Takes up a duty of its tree, unless it has that already.
+    pub fn add(&mut self, duty: &Duty, as_of: Revision, deadline: Instant, devices: &mut Devices, out: &mut Outside) {
+        // Another tree may have come between.
+        let last = Some(self.newest()).filter(|it| it.superseded == Some(out.now));
+        let tree_since = last.map_or(duty.revision, |it| it.charge.tree_since);
+        self.plans.retain(|plan| plan.revision() <= duty.revision);
+        if self.plans.last().is_none_or(|newest| newest.superseded.is_some()) {
+            self.plans.push(Plan::new(duty.clone(), (as_of, tree_since), deadline, devices, out));
+        }
+    }
+
+    fn newest(&self) -> &Plan {
+        &self.plans[self.plans.len() - 1]
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Running> + Clone {
+        self.plans.iter().flat_map(|plan| &plan.running)
+    }
+
+    fn reading(&self) -> impl Iterator<Item = &Running> {
+        self.plans.iter().filter(|plan| plan.is_reading).flat_map(|plan| &plan.running)
     }
 
     pub fn begin_quietly(&mut self, host: NodeId) {
         self.edge.begin_quietly(host);
     }
 
-    /// There are none once it is superseded.
-    pub fn inputs_with_ranges(&self) -> impl Iterator<Item = (&poletop_plan::Input, &poletop_plan::Ranges)> {
-        let ranges = self.running.iter().filter(|_| self.superseded.is_none()).flat_map(Running::reading_ranges);
-        self.charge.duty.inputs.iter().zip(ranges).filter(|(_, ranges)| ranges.iter().any(Option::is_some))
+    pub fn inputs_with_ranges(&self) -> impl Iterator<Item = (&Input, &Ranges)> {
+        self.plans.iter().flat_map(Plan::inputs_with_ranges)
     }
 
     pub fn follow_schedules(&mut self, devices: &mut Devices, out: &Outside) {
-        let Some(mut fallback) = self.fallback.take() else { return };
-        if fallback.is_waiting(out.now) {
-            fallback
-                .await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + LONGEST_DELIVERY), devices);
-        }
-        fallback.follow(&self.charge, self.edge.offered().map_or(0, |frame| frame.id), devices, out.now);
-        self.fallback = Some(fallback);
+        let frame = self.edge.offered().map_or(0, |frame| frame.id);
+        self.plans.iter_mut().rev().for_each(|plan| plan.follow_schedules(frame, devices, out));
     }
 
-    /// The states that bound its fail-safes, with their rows.
-    pub fn bounding_states(&self) -> impl Iterator<Item = (&poletop_plan::Input, &Option<Values>)> {
-        self.fallback.iter().flat_map(|fallback| fallback.states(&self.charge.duty))
-    }
-
-    fn has_its_rows_from(&self, devices: &Devices, out: &Outside) -> Instant {
-        let is_permitted = |device: &_| out.disk.saved().devices.contains(device);
-        devices.timetables.ready_from(&self.charge.duty.inputs, self.charge.started, is_permitted)
+    /// The states that bound its fail-safes, with their rows. The newest plan's come first.
+    pub fn bounding_states(&self) -> impl Iterator<Item = (&Input, &Option<Values>)> {
+        self.plans.iter().rev().flat_map(Plan::bounding_states)
     }
 
     pub fn channel(&self) -> Channel {
-        Channel { plan: self.charge.duty.plan, child: self.charge.duty.position }
+        channel_of(&self.newest().charge.duty)
     }
 
     pub fn revision(&self) -> Revision {
-        self.charge.duty.revision
+        self.newest().revision()
     }
 
+    /// The oldest assignment that any of its plans goes by.
     pub fn as_of(&self) -> Revision {
-        self.charge.as_of
+        self.plans[0].charge.as_of
     }
 
     /// The host whose answer is held, unless that is too old to hold a lease.
     pub fn served_by(&self, now: Instant) -> Option<NodeId> {
-        self.edge.answer().filter(|answer| now - answer.frame.oldest < self.charge.lease()).map(|answer| answer.host)
+        let lease = self.newest().charge.lease();
+        self.edge.answer().filter(|answer| now - answer.frame.oldest < lease).map(|answer| answer.host)
     }
 
     /// Adds what its hosts have reason to send.
     pub fn expect(&self, expected: &mut BTreeMap<NodeId, Expected>) {
-        let words = self.running.as_ref().map_or(0, Running::most_words);
+        let words = most_words_of_all(self.running().map(Running::most_words));
         self.hosts.iter().for_each(|host| expected.entry(host.id()).or_default().add_edge(words));
     }
 
-    pub fn is_for(&self, duty: &Duty) -> bool {
-        self.charge.duty == *duty
+    /// Forgets the plans that are over. False if that leaves none.
+    pub fn retire(&mut self, out: &mut Outside) -> bool {
+        while let Some(at) = self.plans.iter().position(|plan| plan.is_over(out.now)) {
+            // What it has made is on offer until the next frame.
+            self.keep_choice(at, out);
+            self.plans.remove(at);
+        }
+        !self.plans.is_empty()
     }
 
-    pub fn is_over(&self, now: Instant) -> bool {
-        self.superseded.is_some_and(|since| now - since.max(self.used) > OVERLAP)
-            || self.doubted.is_some_and(|since| now - since > DOUBTED_OVERLAP)
-    }
-
-    /// An old plan keeps its old hosts, since the gateway may have moved to another site.
-    pub fn follow(&mut self, now: Instant, is_current: bool, assignment: &Assignment) {
-        self.superseded = if is_current { None } else { self.superseded.or(Some(now)) };
-        let is_doubted = !is_current && self.charge.as_of.generation() < assignment.revision.generation();
-        self.doubted = self.doubted.or(Some(now)).filter(|_| is_doubted);
-        if is_current {
-            self.charge.as_of = assignment.revision;
+    /// An old tree keeps its old hosts, since the gateway may have moved to another site.
+    pub fn follow(&mut self, assignment: &Assignment, now: Instant) {
+        self.plans.iter_mut().for_each(|plan| plan.follow(assignment, now));
+        if assignment.duties.iter().any(|duty| self.is_for(duty)) {
             self.hosts.clone_from(&assignment.hosts);
             self.follow_hosts();
         }
@@ -211,7 +196,11 @@ impl Leaf {
         self.edge.handle_connected(peer);
     }
 
-    pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
+    pub fn hear(&mut self, sender: Sender, mut note: Note, out: &mut Outside) {
+        if self.edge.rank_of(sender.id).is_some() {
+            let knows = |edition| self.plans.iter().any(|plan| plan.charge.edition() == edition);
+            (self.heard, _) = (out.now, self.unserved.screen(&mut note, knows, out.now));
+        }
         match self.edge.hear(sender, note, &out.links) {
             Ok(answer) => self.arrived.extend(answer),
             Err(Stranger) => out.counters.forged += 1,
@@ -220,26 +209,36 @@ impl Leaf {
 
     /// An output may have entered service since the last answer came, and need not wait for the next.
     pub fn serve_again(&mut self) {
-        if let Some(running) = &mut self.running {
-            running.serve_again();
-        }
+        self.plans.iter_mut().flat_map(|plan| &mut plan.running).for_each(Running::serve_again);
     }
 
     pub fn recall(&self, number: u64) -> Option<GatewayStep> {
-        self.running.as_ref()?.reader.recall(number)
+        self.running().find_map(|running| running.reader.recall(number))
     }
 
-    /// At the deadline, takes each of its outputs off older plans.
     pub fn roll_out(&mut self, outputs: &mut Outputs, out: &mut Outside) {
-        let moved = self.running.as_mut().map_or(Moved::No, |it| it.obedience.roll_out(&self.charge, outputs, out));
-        if moved == Moved::Yes {
-            self.serve_again();
+        self.plans.iter_mut().for_each(|plan| plan.roll_out(outputs, out));
+    }
+
+    /// A new plan goes on from the counts of the one before. If it sends the same shares, it can at once use the answers to that one's frames.
+    fn begin_the_newest(&mut self, devices: &Devices, out: &mut Outside) {
+        let Some((newest, older)) = self.plans.split_last_mut() else { return };
+        let Some(Plan { charge: old, running: Some(before), .. }) = older.iter().rfind(|it| it.is_reading) else {
+            return;
+        };
+        if !newest.is_reading
+            && newest.is_readable(devices, out)
+            && let Some(running) = &mut newest.running
+        {
+            newest.is_reading = newest.charge.sends_the_same(old);
+            running.go_on_from(before, &newest.charge, newest.is_reading);
         }
     }
 
     /// Hands each answer that has come to the outputs. One that would take an output back is not held, so that another
     /// host's answer with the same news may still replace the last.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
+        self.begin_the_newest(devices, out);
         for answer in std::mem::take(&mut self.arrived) {
             if !self.edge.prefers(&answer, &out.links) {
                 continue;
@@ -247,95 +246,84 @@ impl Leaf {
             match self.obey(&answer, devices, out) {
                 Served::Taken => {
                     self.edge.take(answer);
-                    self.refused = None;
+                    self.doubt = None;
                 }
-                Served::Refused => self.note_refusal(&answer),
+                Served::Refused => self.note_refusal(&answer, &out.links),
             }
         }
         if let Some(answer) = self.edge.answer().cloned() {
             self.obey(&answer, devices, out);
         }
+        // Else each gateway of a large scope would ask every host, whenever any other was given up.
+        if self.newest().charge.has_rare_answers() && self.reading().all(|it| !it.is_held_back) {
+            self.edge.be_content();
+        }
     }
 
-    fn note_refusal(&mut self, Heard { frame, came, .. }: &Heard) {
+    fn note_refusal(&mut self, refused @ Heard { frame, came, .. }: &Heard, post: &impl Post) {
+        if let Some(after) = self.awaits().filter(|_| self.newest().charge.duty.depth > 1) {
+            self.edge.ask_all_if_outrun(refused, after, post);
+        }
         let patience = match self.edge.answer().map(|held| &held.frame).filter(|held| held.news == frame.news) {
             None => TICK / 2,
             Some(held) if frame.moves_beside(held).is_gt() || frame.oldest - held.oldest >= 2 * TICK => SOONEST,
             // A twin's answer is often only a sample behind, which is no reason to stir the whole scope while the lease is young.
-            Some(_) => self.charge.lease(),
+            Some(_) => PATIENCE,
         };
-        let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + self.charge.lease() / 2);
-        self.refused = self.refused.or(self.awaits().map(|after| (latest.min(*came + patience), after)));
+        let latest = self.edge.answer().map_or(*came, |held| held.frame.oldest + self.newest().charge.lease() / 2);
+        let (from, rhythm) = (latest.min(*came + patience), self.edge.rhythm(post));
+        let from = match self.newest().charge.duty.depth {
+            ..=1 => from,
+            // That would stir more than its site, and the next beat brings them as soon.
+            _ if rhythm.beat <= rhythm.depth.max(TICK) => Instant::NEVER,
+            // By then the hosts have had each other's marks.
+            _ => from + TICK,
+        };
+        self.doubt = self.doubt.or(self.awaits().map(|after| (from, after)));
     }
 
     /// As of the last answer that the outputs were shown.
     fn awaits(&self) -> Option<Instant> {
-        self.running.as_ref()?.obedience.awaits_all()
+        self.reading().filter_map(|running| running.obedience.awaits_all()).min()
     }
 
-    fn ask_for_what_is_awaited(&mut self, out: &mut Outside) {
-        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.refused) {
+    fn ask_for_what_is_awaited(&mut self, outputs: &Outputs, out: &mut Outside) {
+        if let Some(after) = outputs.awaited().filter(|_| self.newest().charge.has_rare_answers()) {
+            self.edge.await_readings(after, &out.links);
+        }
+        for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.doubt) {
             if out.has_come(from) {
                 self.edge.await_readings(after, &out.links);
             }
         }
     }
 
+    /// Plans that no output is on come first, in order, so that an output which can leave its plan is not written under both.
+    /// But a timer must see its old atom hold until its new one does.
     fn obey(&mut self, heard: &Heard, devices: &mut Devices, out: &mut Outside) -> Served {
-        let host = self.hosts.get(heard.rank);
-        let Some((running, host)) = self.running.as_mut().zip(host) else { return Served::Refused };
-        if out.time.doubts(heard.frame.oldest) && out.links.shares_our_clock(heard.host) == Some(true) {
+        let Some(host) = self.hosts.get(heard.rank) else { return Served::Refused };
+        if heard.frame.all().any(|it| out.time.doubts(it.oldest))
+            && out.links.shares_our_clock(heard.host) == Some(true)
+        {
             return Served::Taken;
         }
-        let received = Received { sender: heard.host, boot: heard.boot, frame: heard.frame.clone() };
         let (is_disputed, rhythm) = (self.edge.is_disputed(heard, out.now), self.edge.rhythm(&out.links));
-        let answer = Answer { received, host: &host.name, came: heard.came, is_disputed, rhythm };
-        running.serve(&self.charge, &answer, devices, out)
-    }
-
-    /// Sends up what the rules make of the newest readings, if that is worth sending.
-    pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
-        let Charge { duty: Duty { inputs, .. }, as_of, started, .. } = &self.charge;
-        let is_readable = out.has_come(devices.readable_from(inputs, *as_of, *started, out))
-            && (self.edge.offered().is_some() || out.has_come(self.has_its_rows_from(devices, out)));
-        self.ask_for_what_is_awaited(out);
-        let (now, is_wanted) = (out.now, self.is_wanted(devices, out));
-        let (edge, Some(running)) = (&mut self.edge, &mut self.running) else { return };
-        edge.set_retiring(!is_wanted);
-        if edge.has_retired(now) {
-            return edge.withdraw(now);
-        }
-        self.used = now;
-        // The readings are judged by the newest bands, and may then need others.
-        share_bands(running, edge, out);
-        if is_readable && (running.reader.is_due(devices, now) || edge.offered().is_none()) {
-            edge.offer(running.read(&self.charge, devices, out));
-            edge.expect_measurement(running.reader.next_measurement(devices, now));
-            share_bands(running, edge, out);
-        }
-        if edge.send(&mut out.links) {
-            running.note_sent(&self.charge, out);
-        }
-        let next_frame = if is_readable { running.reader.next_timer() } else { Instant::NEVER };
-        out.wake_by(edge.next_timer(&out.links).min(next_frame));
-    }
-
-    /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
-    /// gateway that is short of time keeps only the newest, and any that an output's lease rests on. And in the long run
-    /// it keeps only those that its outputs are on, and any that alone hears some site.
-    fn is_wanted(&self, devices: &Devices, out: &Outside) -> bool {
-        let Some(since) = self.superseded else { return true };
-        let needs = |port: &Port| {
-            let is_on_it = port.floor == self.charge.duty.revision;
-            let may_be_of_use = !out.links.is_strained() && (is_on_it || out.now - since <= OVERLAP);
-            port.takes(self.charge.duty.revision) && (is_on_it && out.now < port.basis.expires || may_be_of_use)
-                || port.reach.rests_on(self.charge.duty.revision, port.floor, out.now)
+        let mut plans: SmallVec<[_; 2]> = self.plans.iter_mut().filter(|plan| plan.is_reading).collect();
+        plans.sort_by_key(|plan| {
+            !plan.charge.has_a_timer()
+                && plan.ports(&devices.outputs).any(|port| port.basis.revision >= plan.revision())
+        });
+        let serve = |Plan { charge, running, .. }: &mut Plan| {
+            let received = Received { frame: heard.frame.under(charge.edition())?.clone(), ..heard.into() };
+            let answer = Answer { received, host: &host.name, came: heard.came, is_disputed, rhythm };
+            Some(running.as_mut()?.serve(charge, &answer, devices, out))
         };
-        self.running.iter().flat_map(|it| &it.obedience.ports).any(|&port| needs(devices.outputs.port(port)))
+        // While one plan takes the answers, another that cannot is no reason to ask for others.
+        plans.into_iter().filter_map(serve).min().unwrap_or(Served::Refused)
     }
 }
 
-/// Tells the leaf of each old plan whether the gateway is heard under all that have come since. They are in order of revision.
+/// Tells the leaf of each old tree whether the gateway is heard under all that have come since. They are in order of revision.
 pub fn note_plans_left(leaves: &mut [Leaf], assigned: Revision, now: Instant) {
     let hears_us = |Heard { frame, .. }: &Heard, lease| {
         let is_in_the_cut = frame.answers.last().is_none_or(|&choice| choice != 0);
@@ -343,18 +331,14 @@ pub fn note_plans_left(leaves: &mut [Leaf], assigned: Revision, now: Instant) {
     };
     let mut is_heard = true;
     for leaf in leaves.iter_mut().rev() {
-        let is_old = leaf.superseded.is_some();
-        is_heard &= is_old || leaf.edge.answer().is_some_and(|answer| hears_us(answer, leaf.charge.lease()));
-        leaf.charge.left_for = if is_old && is_heard { assigned } else { Revision(0) };
+        let (is_old, lease) = (leaf.newest().superseded.is_some(), leaf.newest().charge.lease());
+        is_heard &= is_old || leaf.edge.answer().is_some_and(|answer| hears_us(answer, lease));
+        leaf.plans
+            .iter_mut()
+            .for_each(|it| it.charge.left_for = if is_old && is_heard { assigned } else { Revision(0) });
     }
     // Its hosts may be the only ones that can tell the scope that the gateway is alive.
     if let Some(last_answered) = leaves.iter_mut().rfind(|leaf| leaf.edge.answer().is_some()).filter(|_| !is_heard) {
-        last_answered.used = now;
-    }
-}
-
-fn share_bands(running: &mut Running, edge: &mut Child, out: &mut Outside) {
-    if let Some(wish) = running.share_bands(&edge.allowed(), out) {
-        edge.wish(&wish);
+        last_answered.plans.iter_mut().rev().take(1).for_each(|newest| newest.used = now);
     }
 }

@@ -14,17 +14,21 @@ use poletop_protocol::{Frame, Places, Reading, Remote, Stir, Strays};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
+use super::drift::{Drift, Motion};
 use crate::devices::Devices;
 use crate::outside::Outside;
 use crate::sensors::SensorId;
+use crate::shelf_life::ShelfLife;
 use crate::{Instant, Trace};
 
 /// Long enough for a keeper to follow a cut down to its gateways, over harsh links.
 const RECALLED_FOR: Duration = Duration::from_secs(8);
 
 pub struct Reader {
+    inputs: Arc<[Input]>,
     /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
+    shelf_lives: Vec<ShelfLife>,
     last: Option<Arc<Frame>>,
     /// Where each reading of the last frame came from.
     taken: Vec<Option<Reading>>,
@@ -34,18 +38,42 @@ pub struct Reader {
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
     expires: Option<Instant>,
+    drift: Drift,
 }
 
 impl Reader {
     pub fn new(duty: &Duty) -> Reader {
         Reader {
+            inputs: duty.inputs.clone(),
             sensors: vec![None; duty.inputs.len()],
+            shelf_lives: duty.inputs.iter().map(|input| ShelfLife::of(input, duty.timing)).collect(),
             last: None,
             taken: Vec::new(),
             steps: VecDeque::new(),
             editions: (0, 0),
             expires: None,
+            drift: Drift::default(),
         }
+    }
+
+    /// Its counts go on from those of an older plan's. If that has the same inputs, its last frame stands until the next, which is due.
+    pub fn go_on_from(&mut self, older: &Reader, duty: &Duty) {
+        let Some(last) = &older.last else { return };
+        let mut stirs = last.stirs.clone();
+        stirs.resize(lanes_of(duty), Stir::default());
+        let is_alike = older.inputs == duty.inputs;
+        let rows = if is_alike { last.rows.clone() } else { Rows::default() };
+        self.last = Some(Arc::new(Frame { stirs, rows, ..Frame::clone(last) }));
+        if is_alike {
+            self.taken.clone_from(&older.taken);
+        }
+    }
+
+    /// Whether any reading of the last frame is a timer's.
+    pub fn shows_a_timer(&self, charge: &Charge) -> bool {
+        let timers = || charge.duty.outputs.iter().filter(|it| it.atom().is_some());
+        let is_a_timer = |input: &Input| timers().any(|it| (&it.device, &it.name) == (&input.device, &input.name));
+        self.inputs.iter().zip(&self.taken).any(|(input, taken)| taken.is_some() && is_a_timer(input))
     }
 
     pub fn last(&self) -> Option<&Arc<Frame>> {
@@ -63,7 +91,11 @@ impl Reader {
 
     /// When the oldest reading will be replaced, if its meter is slower than a tick.
     pub fn next_measurement(&self, devices: &Devices, now: Instant) -> Option<Instant> {
-        devices.sensors.next_slow_measurement(self.sensors.iter().flatten().copied(), now)
+        devices.sensors.next_slow_measurement(self.found_sensors(), now)
+    }
+
+    fn found_sensors(&self) -> impl Iterator<Item = (SensorId, ShelfLife)> {
+        self.sensors.iter().zip(&self.shelf_lives).filter_map(|(sensor, life)| Some(((*sensor)?, *life)))
     }
 
     /// The last frame's readings are those of the choice or the answer with this number. An answer may rest on the `parent`'s.
@@ -71,8 +103,15 @@ impl Reader {
         let Some(frame) = &self.last else { return };
         out.trace(|| Trace::Read { part: charge.number, choice: number, readings: self.taken.clone() });
         self.steps.drain(..self.steps.partition_point(|&(_, at, _)| out.now - at > RECALLED_FOR));
-        let age_ms = (out.now - frame.oldest).as_millis() as u32;
+        let age_ms = (out.now - frame.measured()).as_millis() as u32;
         self.steps.push_back((number, out.now, GatewayStep { parent, age_ms, readings: frame.rows.clone() }));
+    }
+
+    /// The last frame's readings have gone up.
+    pub fn note_sent(&mut self, charge: &Charge) {
+        if let Some(last) = self.last.as_ref().filter(|_| charge.has_rare_answers()) {
+            self.drift.note_told(&last.rows);
+        }
     }
 
     pub fn recall(&self, number: u64) -> Option<GatewayStep> {
@@ -83,18 +122,21 @@ impl Reader {
     pub fn read(&mut self, charge: &Charge, bands: &[Band], devices: &Devices, out: &mut Outside) -> Arc<Frame> {
         let now = out.now;
         let inputs = charge.duty.inputs.iter().zip(&mut self.sensors);
-        let readings: SmallVec<[_; 8]> =
-            inputs.map(|(input, sensor)| devices.read(input, sensor, charge.as_of, now)).collect();
+        let readings: SmallVec<[_; 8]> = inputs
+            .map(|(input, sensor)| devices.read((input, charge.duty.timing), sensor, charge.as_of, now))
+            .collect();
         let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
         let taken: Vec<Option<Reading>> = readings.into_iter().map(|reading| Some(reading?.0)).collect();
-        let oldest = taken.iter().flatten().map(|reading| reading.taken).fold(now, Instant::min);
+        let times = || taken.iter().zip(&self.shelf_lives).filter_map(|(it, life)| Some((it.as_ref()?.taken, life)));
+        let oldest = times().map(|(taken, life)| life.date(taken, now)).fold(now, Instant::min);
+        let held = oldest - times().map(|(taken, _)| taken).fold(now, Instant::min);
 
-        let lanes = charge.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
-        let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes]);
+        let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes_of(&charge.duty)]);
         if let Some(last) = &self.last {
             stirs.clone_from(&last.stirs);
-            news =
-                last.news.wrapping_add(count_stirs(&charge.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
+            let motions = if charge.has_rare_answers() { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
+            let is_news = count_stirs(&charge.duty, (&last.rows, &rows), (bands, &motions), &mut stirs);
+            news = last.news.wrapping_add(is_news.into());
             moves = last.moves.wrapping_add((stirs != last.stirs).into());
         }
         let ended = |input| devices.states.ended_as_of(input, charge.as_of, charge.started);
@@ -114,9 +156,11 @@ impl Reader {
             lacks_the_living,
             partial,
             strays,
-            made: devices.clock.stamp(now),
+            made: devices.clock.stamp(charge.duty.timing.of_frames().lease(), now),
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
+            // Another gateway's clock may have counted half a percent more since then.
+            held_ms: Frame::held(held + held / 200),
             left_for: charge.left_for,
             rewired_after: devices.wiring.changed_after(now),
             shares_rows: charge.duty.inputs.iter().any(|it| it.is_scheduled && it.lane < charge.duty.depth),
@@ -128,7 +172,7 @@ impl Reader {
             ..Frame::empty(out.links.next_number(), oldest)
         };
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
-        let lives = self.sensors.iter().flatten().filter_map(|&sensor| devices.sensors.expires(sensor, now));
+        let lives = self.found_sensors().filter_map(|(sensor, life)| devices.sensors.expires(sensor, life, now));
         self.expires = Some(lives.fold(now + TICK + REPEAT, Instant::min));
         (self.taken, self.editions) = (taken, editions(devices));
         self.last.insert(Arc::new(frame)).clone()
@@ -139,7 +183,7 @@ impl Reader {
         let inputs = &charge.duty.inputs;
         let of_lane = |lane: Lane| {
             let read = |(input, &sensor): (&Input, _)| match input.is_timed && input.lane == lane {
-                true => devices.read_recent(input, sensor, charge.as_of, now),
+                true => devices.read_recent((input, charge.duty.timing), sensor, charge.as_of, now),
                 false => Vec::new(),
             };
             let stays: Vec<_> = inputs.iter().zip(&self.sensors).map(read).collect();
@@ -155,12 +199,23 @@ impl Reader {
     }
 }
 
+fn lanes_of(duty: &Duty) -> usize {
+    duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0)
+}
+
 fn editions(devices: &Devices) -> (u64, u64) {
     (devices.sensors.edition + devices.timetables.edition, devices.states.edition)
 }
 
-/// Counts one for each lane in which a reading has come, gone or left its bands since the last frame. Says if there is any news.
-fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], stirs: &mut [Stir]) -> bool {
+/// Counts one for each lane in which a reading has come, gone, left its bands or drifted since the last frame. Says if there is any news.
+/// A leap, or a schedule's next row, is news if it would otherwise wait for a pace.
+fn count_stirs(
+    duty: &Duty,
+    (last, new): (&Rows, &Rows),
+    (mut bands, motions): (&[Band], &[(usize, Motion)]),
+    stirs: &mut [Stir],
+) -> bool {
+    let (inputs, is_paced, mut word) = (&duty.inputs, duty.timing.pace() > TICK, 0);
     let widths = || inputs.iter().map(|input| input.columns.len());
     let mut steps: SmallVec<[Stir; 1]> = smallvec![Stir::default(); stirs.len()];
     for (input, (was, is)) in inputs.iter().zip(split_readings(last, widths()).zip(split_readings(new, widths()))) {
@@ -169,7 +224,10 @@ fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], st
         for (at, (&was, &is)) in was.into_iter().flatten().zip(is.into_iter().flatten()).enumerate() {
             let band = own.get(at).copied().unwrap_or(Band::busy(was));
             is_news |= band.firm.contains(was) != band.firm.contains(is);
-            has_moved |= is != was && !(band.calm.contains(is) && band.calm.contains(was));
+            let is_a_move = is != was && !(band.calm.contains(is) && band.calm.contains(was));
+            is_news |= is_a_move && is_paced && (input.is_scheduled || motions.contains(&(word, Motion::Leap)));
+            has_moved |= is_a_move || input.lane < duty.depth && motions.contains(&(word, Motion::Drift));
+            word += 1;
         }
         let step = &mut steps[usize::from(input.lane)];
         step.news |= u8::from(is_news);

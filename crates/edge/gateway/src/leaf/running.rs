@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use poletop_part::{Computation, Received, Sight, Unusable};
+use poletop_part::{Computation, Node, Received, Sight, Unusable, View};
 use poletop_plan::{Band, NodeId};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Rhythm;
+use poletop_protocol::timing::RETRY;
 use poletop_protocol::{Frame, Remote};
 
 use super::Charge;
@@ -38,6 +39,9 @@ pub struct Running {
     /// The site's bands that those were worked out from. `None` if they must be worked out again.
     allowed: Option<Vec<Band>>,
     has_joined: bool,
+    /// When the outputs were last given their commands, and whether any could not take its own.
+    served_at: Instant,
+    pub is_held_back: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +52,7 @@ enum Stirred {
 }
 
 /// Whether an answer is fit to be held.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Served {
     Taken,
     /// It is to a choice that this start of the gateway has not made, or could take an output back.
@@ -81,6 +85,8 @@ impl Running {
             bands: Vec::new(),
             allowed: None,
             has_joined: false,
+            served_at: Instant::LONG_AGO,
+            is_held_back: false,
         })
     }
 
@@ -98,13 +104,26 @@ impl Running {
         self.served = None;
     }
 
-    /// Takes the newest readings, and gives the frame to offer the site. Call [`Running::note_sent`] if that is sent.
-    pub fn read(&mut self, charge: &Charge, devices: &Devices, out: &mut Outside) -> Arc<Frame> {
+    /// Goes on from the counts of an older plan, and from its readings too if that `sends_the_same`.
+    pub fn go_on_from(&mut self, older: &Running, charge: &Charge, sends_the_same: bool) {
+        self.reader.go_on_from(&older.reader, &charge.duty);
+        (self.news_budget, self.moves_budget) = (older.news_budget, older.moves_budget);
+        if sends_the_same {
+            self.computation.go_on_from(&older.computation);
+            self.bands.clone_from(&older.bands);
+        }
+    }
+
+    /// Takes the newest readings.
+    pub fn read(&mut self, charge: &Charge, devices: &Devices, out: &mut Outside) {
         let last = self.reader.last().cloned();
         let frame = self.reader.read(charge, &self.bands, devices, out);
         // Readings that a local output is waiting for count like any that have moved.
         let is_awaited =
             self.obedience.awaits_own.is_some_and(|after| (after..after + charge.lease()).contains(&frame.oldest));
+        // A timer counts only what it is shown, and no beat would come in time.
+        let is_awaited =
+            is_awaited || charge.has_rare_answers() && out.now - self.served_at >= RETRY && charge.has_a_timer();
         let stirred = match last {
             Some(last) if last.stirs == frame.stirs && last.strays == frame.strays && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
@@ -119,14 +138,24 @@ impl Running {
         }
         let frames = vec![Some(Received { sender: self.me, boot: out.links.boot(), frame })];
         self.computation.see(Sight { frames, ..Sight::default() }, out.now);
-        self.computation.choose(out).expect("a gateway has a parent, and now a view").frame
     }
 
-    /// The last frame that was offered has been sent, so it may be answered.
-    pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) {
-        if let Some((choice, _)) = self.computation.keep_choice(out) {
-            self.reader.record(charge, choice, None, out);
-        }
+    /// The frame to offer the site. Call [`Running::note_sent`] if that is sent.
+    pub fn choose(&mut self, out: &mut Outside) -> Frame {
+        self.computation.choose(out).expect("a gateway has a parent, and has read")
+    }
+
+    /// The last frame that was offered has been sent, so it may be answered. The first time, this gives its id and its view.
+    pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) -> Option<(u64, Arc<View>)> {
+        let (id, view) = self.computation.keep_choice(out)?;
+        self.reader.record(charge, id, None, out);
+        self.reader.note_sent(charge);
+        Some((id, view))
+    }
+
+    /// Another plan has sent that for this one too.
+    pub fn remember(&mut self, (id, view): &(u64, Arc<View>), out: &Outside) {
+        self.computation.remember(out.name_of(*id), view.clone(), out.now);
     }
 
     /// Deals the room that the site has `allowed` the last frame out to the readings. If that was due, gives the bands that the site
@@ -161,7 +190,8 @@ impl Running {
             out.wake_by(self.moves_budget.ready_at());
             return served;
         }
-        self.stirred = Stirred::Not;
+        (self.stirred, self.served_at) = (Stirred::Not, out.now);
+        self.is_held_back &= !is_new;
         if answer.received.frame.oldest < out.time.lost_before {
             out.counters.late_answers += u64::from(is_new);
             return served;
@@ -209,7 +239,8 @@ impl Running {
             cut,
             route: Route {
                 plan: charge.duty.revision,
-                at: parent.map(|_| answer.received.waypoint()),
+                way: (charge.duty.tree, charge.duty.lanes),
+                proofs: if parent.is_some() { &frame.proofs } else { &[] },
                 answer: frame,
                 came: answer.came,
                 lease: charge.lease(),
@@ -223,7 +254,7 @@ impl Running {
             longest_hold_up: answer.rhythm.longest_hold_up(charge.duty.depth),
             expires: commands.cut.oldest.min(frame.oldest) + charge.lease(),
         };
-        let Outcome { obeyed, is_put_off, is_refused, .. } =
+        let Outcome { obeyed, is_put_off, is_refused, is_held_back, .. } =
             self.obedience.offer(charge, commands, &origin, devices, out);
         if cut == own {
             self.reader.record(charge, own.number, parent, out);
@@ -233,7 +264,9 @@ impl Running {
             let (part, host, expires) = (charge.number, answer.received.sender, origin.expires);
             out.trace(|| Trace::Served { part, host, answer: cut, expires, outputs: obeyed });
         }
-        if is_put_off {
+        self.is_held_back |= is_held_back;
+        // Under a long lease no other answer may come for a while.
+        if is_put_off || is_held_back && charge.duty.timing.is_long() {
             self.serve_again();
         }
         Ok(if is_refused { Served::Refused } else { Served::Taken })

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
-use poletop_protocol::timing::LONGEST_LEASE;
 use stateright::{Model, Property};
 
 use super::{Printed, REVISIONS_NEVER_FALL, VERSIONS_RISE, assert_fails, assert_holds, offer, outside};
@@ -56,7 +55,7 @@ impl State {
     fn deploy(&mut self, kind: Option<OutputKind>) {
         self.plans.push(kind.clone());
         let (device, revision) = (DeviceName { table: "t".into(), id: "d".into() }, Revision(self.plans.len() as u64));
-        let output = kind.map(|kind| Output { device, name: "o".into(), kind });
+        let output = kind.map(|kind| Output { device, name: "o".into(), kind, awaits_reports: false });
         self.outputs.follow(output.iter().map(|output| (revision, output)), (revision, &[]), self.now());
         self.outputs.permit_all(1);
     }
@@ -123,7 +122,8 @@ impl Model for Answers {
                 }
                 let value = value.map(|value| Number::from_integer(value).unwrap());
                 let oldest = now - Duration::from_secs(age_s);
-                let (command, expires) = (value.map_or(Command::Failsafe, Command::Set), oldest + LONGEST_LEASE);
+                let (command, expires) =
+                    (value.map_or(Command::Failsafe, Command::Set), oldest + poletop_plan::Timing::USUAL.lease());
                 let how = if self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) { Outputs::force } else { Outputs::offer };
                 if offer(&mut state.outputs, how, (&kind, command), (Revision(revision), oldest), &mut out) {
                     // Leaving a held value as it is is also an answer, and has its time like any other.

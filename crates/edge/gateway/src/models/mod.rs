@@ -14,11 +14,10 @@ use std::hash::{Hash, Hasher};
 use poletop_plan::{Command, NodeId, OutputKind, Revision};
 use poletop_protocol::Frame;
 use poletop_protocol::link::{Links, Unsecured};
-use poletop_protocol::timing::LONGEST_LEASE;
 use stateright::{Checker, HasDiscoveries, Model};
 
 use crate::grant::Grant;
-use crate::outputs::{Offer, Outputs, Taken};
+use crate::outputs::{Offer, Outputs, PortId, Taken};
 use crate::outside::Outside;
 use crate::trail::Route;
 use crate::{Instant, Saved};
@@ -57,7 +56,7 @@ fn outside(now: Instant, saved: Saved) -> Outside {
 /// Offers the only output a command from a whole answer that has only the gateway's own readings. Says whether it was taken.
 fn offer(
     outputs: &mut Outputs,
-    how: fn(&mut Outputs, usize, &Offer, &mut Outside) -> Taken,
+    how: fn(&mut Outputs, PortId, &Offer, &mut Outside) -> Taken,
     (kind, command): (&OutputKind, Command),
     (revision, oldest): (Revision, Instant),
     out: &mut Outside,
@@ -70,7 +69,9 @@ fn offer(
         is_marked: false,
         shares_rows: false,
         oldest,
-        expires: oldest + LONGEST_LEASE,
+        measured: oldest,
+        timing: poletop_plan::Timing::USUAL,
+        expires: oldest + poletop_plan::Timing::USUAL.lease(),
     };
     let (came, rewired_after) = (Instant::LONG_AGO, Revision(0));
     let offer = Offer {
@@ -79,24 +80,27 @@ fn offer(
         distrusted: None,
         grant,
         route: Route {
+            way: (poletop_plan::TreeName(revision.0), 0),
             plan: revision,
             answer: &answer,
             came,
-            lease: LONGEST_LEASE,
-            at: None,
+            lease: poletop_plan::Timing::USUAL.lease(),
+            proofs: &[],
             earliest_own: 0,
             added: None,
             oldest,
             rewired_after,
         },
+        rests_on_rows: false,
         is_partial: false,
         is_whole: true,
         short_until: Instant::NEVER,
         is_premature: false,
         deadline: Instant::NEVER,
+        news: 0,
         is_being_delivered: false,
     };
-    let is_taken = !matches!(how(outputs, 0, &offer, out), Taken::Not(_));
+    let is_taken = !matches!(how(outputs, 0.into(), &offer, out), Taken::Not(_));
     outputs.forget_what_decides_nothing();
     is_taken
 }

@@ -88,7 +88,7 @@ enum DiskFate {
 
 fn output() -> Output {
     let device = DeviceName { table: "t".into(), id: "d".into() };
-    Output { device, name: "o".into(), kind: OutputKind::leased(Number::ZERO) }
+    Output { device, name: "o".into(), kind: OutputKind::leased(Number::ZERO), awaits_reports: false }
 }
 
 impl Board {
@@ -124,6 +124,7 @@ impl Story {
         let revision = Revision(revision as u64);
         let duties = vec![Duty { revision, outputs: outputs.into(), ..Duty::default() }];
         Some(Assignment {
+            merges_claims: false,
             dropped: Vec::new(),
             gateway: "".into(),
             site: NodeId(0).home_site(),

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use poletop_number::Number;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::{Revision, Take};
-use poletop_protocol::report::Claimed;
 use poletop_protocol::timing::PATIENCE;
 
 use crate::{Instant, Lease, Source, Write};
@@ -52,52 +51,58 @@ impl Claim {
         now < self.expires
     }
 
-    fn computed(&self, now: Instant) -> Option<Number> {
+    pub fn computed(&self, now: Instant) -> Option<Number> {
         self.value.filter(|_| self.is_live(now))
     }
 
     pub fn value_at(&self, now: Instant) -> Number {
         self.computed(now).unwrap_or(self.failsafe)
     }
-
-    pub fn reported(&self, now: Instant) -> Claimed {
-        let Claim { failsafe, expires, revision, .. } = *self;
-        let (host, left_ms) = (self.host.clone(), (expires - now).as_millis() as u32);
-        Claimed { value: self.computed(now), failsafe, left_ms, revision, host }
-    }
 }
 
-/// The claim whose value the output takes. Programs that share an output declare the same `take`.
-pub fn winner(claims: &[Claim], take: Option<Take>, now: Instant) -> Option<&Claim> {
+/// The place of the claim whose value the output takes: the first of any that are equal. Programs that share an output declare the same `take`.
+pub fn winner(claims: &[Claim], take: Option<Take>, now: Instant) -> Option<usize> {
     best(claims, take, |claim| claim.value_at(now))
 }
 
-fn best(claims: &[Claim], take: Option<Take>, value: impl Fn(&Claim) -> Number) -> Option<&Claim> {
-    let beats = |one, other| take.is_some_and(|take| take.prefers(value(one), value(other)));
-    claims.iter().reduce(|best, claim| if beats(claim, best) { claim } else { best })
+fn best(claims: &[Claim], take: Option<Take>, value: impl Fn(&Claim) -> Number) -> Option<usize> {
+    let beats =
+        |one: usize, other: usize| take.is_some_and(|it| it.prefers(value(&claims[one]), value(&claims[other])));
+    (0..claims.len()).reduce(|best, claim| if beats(claim, best) { claim } else { best })
 }
 
-/// Merges the claims, bounds the result, and compares that with the `last` write.
-pub fn merge(claims: &[Claim], (take, allowed): (Option<Take>, Allowed), last: Option<&Write>, now: Instant) -> Change {
-    let Some(won) = winner(claims, take, now) else { return Change::None };
-    let reverts_to = best(claims, take, |claim| claim.failsafe).unwrap_or(won).failsafe;
+/// Merges the claims, and bounds the result.
+pub fn setting(claims: &[Claim], (take, allowed): (Option<Take>, Allowed), now: Instant) -> Option<Setting> {
+    let won = &claims[winner(claims, take, now)?];
+    let reverts_to = claims[best(claims, take, |claim| claim.failsafe)?].failsafe;
     // Any value but the one that it reverts to must go when its lease ends, as a computed one does.
     let is_computed = won.computed(now).is_some() || won.value_at(now) != reverts_to;
-    let source = if is_computed { Source::Rule } else { Source::Failsafe };
-    let (value, failsafe) = (allowed.bound(won.value_at(now)), allowed.bound(reverts_to));
-    let revision = claims.iter().map(|claim| claim.revision).fold(won.revision, Revision::max);
     let expires = claims.iter().filter(|claim| claim.is_live(now)).map(|claim| claim.expires).min();
+    Some(Setting {
+        value: allowed.bound(won.value_at(now)),
+        source: if is_computed { Source::Rule } else { Source::Failsafe },
+        lease: Lease::new(allowed.bound(reverts_to), expires.unwrap_or(now + PATIENCE)),
+        revision: claims.iter().map(|claim| claim.revision).fold(won.revision, Revision::max),
+        host: won.host.clone(),
+    })
+}
 
-    let is_right = |last: &Write| {
-        let has_the_values = (last.value_at(now), last.failsafe()) == (value, Some(failsafe));
-        let is_running = (last.source, last.revision) == (source, revision) && Some(now) < last.expires();
-        has_the_values && (is_running || expires.is_none())
+/// Compares that with the `last` write.
+pub fn merge(claims: &[Claim], terms: (Option<Take>, Allowed), last: Option<&Write>, now: Instant) -> Change {
+    let Some(setting @ Setting { value, source, lease, revision, .. }) = setting(claims, terms, now) else {
+        return Change::None;
     };
-    if last.is_some_and(is_right) {
-        return expires.map_or(Change::None, Change::Renew);
+    let is_live = claims.iter().any(|claim| claim.is_live(now));
+    let is_right = |last: &Write| {
+        let has_the_values = (last.value_at(now), last.failsafe()) == (value, Some(lease.failsafe));
+        let is_running = (last.source, last.revision) == (source, revision) && Some(now) < last.expires();
+        has_the_values && (is_running || !is_live)
+    };
+    match last.is_some_and(is_right) {
+        true if is_live => Change::Renew(lease.expires),
+        true => Change::None,
+        false => Change::Write(setting),
     }
-    let lease = Lease { failsafe, expires: expires.unwrap_or(now + PATIENCE) };
-    Change::Write(Setting { value, source, lease, revision, host: won.host.clone() })
 }
 
 #[cfg(test)]

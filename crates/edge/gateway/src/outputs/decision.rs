@@ -4,17 +4,19 @@
 
 use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::Reason;
-use poletop_protocol::timing::{REPEAT, TICK};
+use poletop_protocol::timing::{PATIENCE, REPEAT, TICK};
 
 use super::claim::{self, Change, Claim};
+use super::claimants::Claimant;
 use super::returning::Standing;
-use super::{Outputs, Port, Right};
+use super::{Outputs, Port, PortId, Right};
 use crate::grant::Grant;
 use crate::trail::{Route, Step};
 use crate::whole::Tightness;
-use crate::{Instant, Source};
+use crate::{Instant, Source, Write};
 
 /// An output with no lease is not given one so short that it would lapse before the next answer.
 const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
@@ -32,6 +34,8 @@ pub struct Offer<'a> {
     pub distrusted: Option<Command>,
     pub grant: Grant<'a>,
     pub route: Route<'a>,
+    /// Whether it could depend on any schedule.
+    pub rests_on_rows: bool,
     /// Whether it could depend on an optional reading of a gateway that it lacks.
     pub is_partial: bool,
     /// Whether no gateway that it could depend on, and lacks, is known to be alive.
@@ -44,6 +48,8 @@ pub struct Offer<'a> {
     pub deadline: Instant,
     /// Whether the site lacks gateways that are alive, and so may have yet to get this plan.
     pub is_being_delivered: bool,
+    /// The count of news among its readings.
+    pub news: u32,
 }
 
 pub enum Decision {
@@ -77,18 +83,20 @@ impl Wait {
 
 impl Outputs {
     /// `standing` is as [`Outputs::hear`] has just found it.
-    pub(super) fn decide(&self, port: usize, offer: &Offer, standing: Standing, now: Instant) -> Decision {
-        let (port, grant) = (&self.ports[port], &offer.grant);
+    pub(super) fn decide(&self, port: PortId, offer: &Offer, standing: Standing, now: Instant) -> Decision {
+        let (output, port, grant) = (&self.ports[port.own()], &self.ports[port], &offer.grant);
         let wait = (port.awaits_a_timer(offer, now))
             .or_else(|| self.has_no_authority(port, offer).map(Wait::because))
             .or_else(|| port.stays_with_an_older_plan(offer, now))
             .or_else(|| port.is_out_of_order(offer))
             .or_else(|| port.hopes_for_a_gateway(offer, now))
             .or_else(|| port.lets_plans_take_turns(offer, now))
+            .or_else(|| port.waits_for_other_programs(output, offer, now))
             .or_else(|| port.unusable(grant, now).map(Wait::because))
             .or_else(|| port.lacks_a_save(offer, standing, &self.saves, now).map(Wait::because))
             .or_else(|| self.rests_on_replaced_rows(port, offer, now))
-            .or_else(|| self.is_from_before_a_handover(port, grant, standing).map(Wait::because));
+            .or_else(|| self.is_from_before_a_handover(port, grant, standing))
+            .or_else(|| port.keeps_its_pace(offer, now));
         wait.map_or_else(|| port.acceptance(offer, now), Decision::Wait)
     }
 
@@ -105,14 +113,14 @@ impl Outputs {
     fn rests_on_replaced_rows(&self, port: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
         let replaced = self.saves.rows_missed_by(offer.grant.revision, offer.grant.oldest)?;
         let wait = Wait { needs_readings_after: Some(replaced), ..Wait::because(Reason::LacksRows) };
-        (port.would_be_raised_by(&offer.command, now) || port.would_have_a_looser_value(&offer.command, now))
-            .then_some(wait)
+        (port.would_be_raised_by(offer, now) || port.would_have_a_looser_value(&offer.command, now)).then_some(wait)
     }
 
     /// Such an answer could lack the states that came with the device, or have older readings than another gateway's last write.
-    fn is_from_before_a_handover(&self, port: &Port, grant: &Grant, standing: Standing) -> Option<Reason> {
+    fn is_from_before_a_handover(&self, port: &Port, grant: &Grant, standing: Standing) -> Option<Wait> {
         let is_entering = (port.is_leased() || port.is_hold()) && !standing.is_in_service();
-        (is_entering && Some(grant.oldest) < self.handed_over).then_some(Reason::JustHandedOver)
+        let wait = Wait { needs_readings_after: self.handed_over, ..Wait::because(Reason::JustHandedOver) };
+        (is_entering && Some(grant.oldest) < self.handed_over).then_some(wait)
     }
 }
 
@@ -129,12 +137,28 @@ impl Port {
         let (Some(take), Some(failsafe), &Command::Set(value)) = (kind.take(), failsafe, command) else {
             return Tightness::Looser;
         };
-        if take.prefers(self.claim.as_ref().map_or(failsafe, |claim| claim.value_at(now)), value) {
+        let claimed = self.claim.as_ref().map_or(failsafe, |claim| claim.value_at(now));
+        if take.prefers(self.value_under_an_older_plan(revision, now).unwrap_or(claimed), value) {
             Tightness::Looser
         } else if take.prefers(value, failsafe) {
             Tightness::WithinItsFailsafe
         } else {
             Tightness::WithinItsClaim
+        }
+    }
+
+    /// With no `take`, nothing moves the fail-safe, so the plan has already compared the two.
+    pub fn is_tighter_than_its_failsafe(&self, (revision, kind): (Revision, &OutputKind), value: Number) -> bool {
+        let failsafe = self.scheduled.failsafe(revision, kind.failsafe());
+        failsafe.is_some_and(|failsafe| kind.take().is_none_or(|take| take.prefers(value, failsafe)))
+    }
+
+    /// What a plan before this one has computed, while that is still leased. A deadline ends its claim just before the next is made.
+    pub fn value_under_an_older_plan(&self, revision: Revision, now: Instant) -> Option<Number> {
+        let is_leased = |it: &Write| it.source == Source::Rule && it.lease.is_some_and(|lease| now < lease.expires);
+        match self.obeyed.as_ref().filter(|it| it.revision < revision && self.last().is_some_and(is_leased))?.command {
+            Command::Set(value) => Some(value),
+            _ => None,
         }
     }
 
@@ -172,14 +196,15 @@ impl Port {
     /// command lacks their readings it waits even beyond that, since they may only be on another plan.
     fn stays_with_an_older_plan(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let Offer { grant, deadline, .. } = *offer;
-        if offer.is_being_delivered && self.basis.revision < grant.revision && now < deadline {
+        let last_call = deadline - LAST_CALL;
+        let is_early = now < if offer.distrusted.is_some() { deadline } else { last_call };
+        if offer.is_being_delivered && self.basis.revision < grant.revision && is_early {
             return Some(Wait::because(Reason::PlanBeingDelivered));
         }
         if self.floor == grant.revision || !self.is_short(&grant) {
             return None;
         }
         // But just before the deadline, one more write of the old plan would leave the new no time to show younger readings.
-        let last_call = deadline - LAST_CALL;
         let is_its_last_lease = offer.is_whole && (last_call..self.served_until()).contains(&now);
         let until = if offer.is_partial && !is_its_last_lease { Instant::NEVER } else { self.last_moment() };
         let wait = Wait::until(until, Reason::FullerPlan, now)?;
@@ -205,6 +230,7 @@ impl Port {
     }
 
     /// A gateway that has just been given up may yet be heard, so what changes for want of it waits while the lease lasts.
+    /// No news moves the output meanwhile, so that is for 2 s at most.
     fn hopes_for_a_gateway(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let is_short = self.is_short(&offer.grant);
         let until = if offer.command == Command::Failsafe && (is_short || !offer.is_whole) {
@@ -214,6 +240,7 @@ impl Port {
         } else {
             return None;
         };
+        let until = until.min((self.waiting_since.unwrap_or(now) + PATIENCE).max(offer.deadline));
         Wait::until(until, if offer.is_whole { Reason::AwaitsAGateway } else { Reason::LacksTheLiving }, now)
     }
 
@@ -225,6 +252,25 @@ impl Port {
         let for_an_earlier = |until: Instant| Wait::until(until.min(self.last_moment()), Reason::EarlierPlansTurn, now);
         let for_a_later = |until: Instant| Wait::until(until.min(self.last_moment() + BLINK), Reason::MakingWay, now);
         skipped.and_then(for_an_earlier).or(awaited.and_then(for_a_later))
+    }
+
+    /// One program's new plan loosens nothing until the others have had their turn at all that was saved by then. The output would
+    /// otherwise have, for a moment, a value that no revision gives.
+    fn waits_for_other_programs(&self, output: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
+        let is_behind =
+            |other: &Claimant| !std::ptr::eq(&other.port, self) && other.is_behind(offer.grant.revision, now);
+        let must_wait = output.claimants.iter().any(is_behind) && self.is_loosened_by(offer, now);
+        Wait::until(offer.deadline.min(now + TICK), Reason::EarlierPlansTurn, now).filter(|_| must_wait)
+    }
+
+    /// Under a slow pace, one leased value follows another no sooner than that, but for news. It is allowed a tenth, as answers are not evenly spaced.
+    fn keeps_its_pace(&self, Offer { kind, command, grant, news, .. }: &Offer, now: Instant) -> Option<Wait> {
+        let ((moved, last_news), pace) = (self.moved, grant.timing.pace());
+        let has_a_value = self.last().is_some_and(|last| last.deadline() > Some(now));
+        let is_a_move = has_a_value && command.setpoint().is_some() && self.is_changed_by(kind, command, now);
+        let is_news = (last_news, self.basis.revision) != (*news, grant.revision);
+        let until = (pace > TICK && is_a_move && !is_news).then(|| moved + pace * 9 / 10)?;
+        Wait::until(until.min(self.last_moment()), Reason::Paced, now)
     }
 
     /// Why the answer is of no use to it, whatever that gives.

@@ -21,6 +21,8 @@ pub struct Held {
     last: Last,
     /// When that last changed. Hosts answer out of order, so only younger readings may change it again.
     changed: Instant,
+    /// When the device may last have been given a command. Only readings that were measured later may give it another.
+    acted: Instant,
     /// If the last answer would have begun or ended a command, but for the age of its readings: how young they must be.
     awaited: Option<Instant>,
     /// The last write's version and command, while the device may have that. The driver may speak of it after the device has left.
@@ -74,7 +76,7 @@ impl Last {
 
 impl Held {
     pub fn new(now: Instant) -> Held {
-        Held { last: Last::Unknown, changed: now, awaited: None, written: None }
+        Held { last: Last::Unknown, changed: now, acted: now, awaited: None, written: None }
     }
 
     /// The output is out of service, so another may command the device.
@@ -95,6 +97,11 @@ impl Held {
     /// If it cannot go on until it has an answer from younger readings: how young.
     pub fn awaits(&self) -> Option<Instant> {
         self.awaited
+    }
+
+    /// Its next change will need readings from after this.
+    pub fn changed(&self) -> Instant {
+        self.changed
     }
 
     /// Carries out an admitted command. Gives the version of the write that it made, renewed or let go.
@@ -150,7 +157,10 @@ impl Held {
         let succession = self.last.succeeded_by(given);
         if !matches!(succession, Succession::Same) {
             self.await_younger_readings(grant)?;
-            self.changed = out.now;
+            if grant.measured <= self.acted {
+                return None;
+            }
+            (self.changed, self.acted) = (out.now, out.now);
         }
         match succession {
             Succession::Same => {
@@ -210,7 +220,13 @@ impl Held {
         writer: &mut Writer,
         out: &mut Outside,
     ) {
-        let hold = Hold { asked_until: grant.expires, may_be_in_force, earlier, number: given.number };
+        let hold = Hold {
+            asked_until: grant.expires,
+            lease: grant.timing.lease(),
+            may_be_in_force,
+            earlier,
+            number: given.number,
+        };
         let write =
             writer.numbered((given.value, Source::Rule), (grant.revision, grant.host.clone()), Term::Hold(hold));
         self.written = Some((write.version, given));
@@ -222,7 +238,13 @@ impl Held {
     /// the driver again, with no lease. Returns false if there was none to cancel.
     fn cancel_lease(&mut self, grant: &Grant, writer: &mut Writer, out: &mut Outside) -> bool {
         let Some(last) = writer.last.as_mut().filter(|last| last.deadline().is_some()) else { return false };
-        let hold = Hold { asked_until: grant.expires, may_be_in_force: true, earlier: None, number: None };
+        let hold = Hold {
+            asked_until: grant.expires,
+            lease: grant.timing.lease(),
+            may_be_in_force: true,
+            earlier: None,
+            number: None,
+        };
         (last.lease, last.hold) = (None, Some(hold));
         let given = Given::of(last.value, None);
         (self.last, self.written) = (Last::Standing(given, None), Some((last.version, given)));

@@ -3,14 +3,15 @@
 
 use poletop_number::Number;
 use poletop_plan::overrides::LIMIT;
-use poletop_plan::{Revision, Take};
+use poletop_plan::{ProgramName, Revision, Take};
+use poletop_protocol::report::Claimed;
 use poletop_protocol::timing::PATIENCE;
 
 use super::claim::{self, Change, Claim, Setting};
+use super::claimants::Membership;
 use super::writer::Term;
 use super::{Port, Right};
 use crate::outside::Outside;
-use crate::saves::Saves;
 use crate::{Action, Instant, Source, Write, sent};
 
 impl Port {
@@ -21,7 +22,7 @@ impl Port {
             Change::Write(Setting { value, source, lease, revision, host }) => {
                 let write = self.writer.numbered((value, source), (revision, host), Term::Lease(lease));
                 self.held.end(&self.writer, out);
-                out.counters.writes += 1;
+                out.counters.writes += self.writer.weight();
                 self.writer.send(write, out);
             }
         }
@@ -36,9 +37,25 @@ impl Port {
         self.assigned.as_ref().and_then(|(_, kind)| kind.take())
     }
 
-    /// The claim whose value is in force, as far as overrides allow.
-    pub fn winner(&self, now: Instant) -> Option<&Claim> {
-        self.last()?.lease.and(claim::winner(self.claim.as_slice(), self.take(), now))
+    /// One for each program. The value of the first is in force, as far as overrides allow.
+    pub fn claims(&self, now: Instant) -> Vec<Claimed> {
+        let Some(winner) = self.winner() else { return Vec::from_iter(self.claimed(&ProgramName::MAIN, now)) };
+        let others = self.claimants.iter().filter(|it| it.program != winner.program && it.standing != Membership::Gone);
+        [winner].into_iter().chain(others).filter_map(|it| it.port.claimed(&it.program, now)).collect()
+    }
+
+    fn claimed(&self, program: &ProgramName, now: Instant) -> Option<Claimed> {
+        let claim = self.last()?.lease.and(self.claim.as_ref())?;
+        Some(Claimed {
+            program: program.clone(),
+            value: claim.computed(now),
+            failsafe: claim.failsafe,
+            left_ms: (claim.expires - now).as_millis() as u32,
+            revision: claim.revision,
+            host: claim.host.clone(),
+            obeyed: self.obeyed.clone().filter(|_| now < self.basis.expires),
+            held_back: self.held_back(now).cloned().map(Box::new),
+        })
     }
 
     /// The fail-safe that its lease would have with no override.
@@ -64,9 +81,13 @@ impl Port {
         }
         if last.is_unnumbered() {
             if matches!(self.right, Right::Failsafe | Right::Write) {
-                let (revision, declared) = newest.unwrap_or((last.revision, self.declared_failsafe()));
+                let (revision, declared) =
+                    self.kept_failsafe.or(newest).unwrap_or((last.revision, self.declared_failsafe()));
                 self.fail_safe_unnumbered(revision, declared, out);
             }
+            return;
+        }
+        if self.is_merging() {
             return;
         }
         let can_wait = self.floor > last.revision && allowed.includes(last.value) && allowed.includes(lease.failsafe);
@@ -84,18 +105,26 @@ impl Port {
     }
 
     /// Gives it its fail-safe, if nobody has spoken for it, in the way that the gateway has a right to.
-    pub(super) fn fail_safe_if_due(&mut self, saves: &Saves, out: &mut Outside) {
+    pub(super) fn fail_safe_if_due(&mut self, out: &mut Outside) {
         let moved_to = self.moved_to.take();
         let Some((revision, failsafe)) = self.failsafe_due() else { return self.leave_alone(out) };
         let bounded = self.bounding.allowed.bound(failsafe);
-        match self.right {
+        let right = match self.right {
+            Right::Failsafe | Right::Write if self.keeps_its_bequest(out) => Right::IfVacant,
+            right => right,
+        };
+        match right {
             _ if self.awaits_its_rows(out) => {}
             Right::Failsafe => self.fail_safe_unnumbered(revision, failsafe, out),
+            // No write under that revision can be numbered any more.
+            Right::Write if self.kept_failsafe.is_some() && self.last().is_none() => {
+                self.fail_safe_unnumbered(revision, failsafe, out)
+            }
             Right::IfVacant if self.writer.if_vacant != Some(bounded) => {
                 self.writer.if_vacant = Some(bounded);
-                out.actions.push_back(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)));
+                self.writer.tell(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)), out);
             }
-            Right::Write if saves.is_early(revision) && self.would_have_a_looser_failsafe(failsafe) => {}
+            Right::Write if self.is_merging() => {}
             Right::Write if revision >= self.floor && out.has_come(self.unspoken_from(bounded)) => {
                 // A later plan's fail-safe would shut out that plan's answers. But a thief may have sealed one from before a revocation.
                 let moved_to = moved_to.filter(|it| it.0 == self.floor && it.0.generation() == revision.generation());
@@ -142,15 +171,18 @@ impl Port {
         }
         self.claim_the_failsafe(revision, declared, out.now, out);
         sent::overwrite(&self.device, &self.name, out);
-        let write = self.writer.unnumbered(revision, failsafe, out);
+        // One that it keeps may be an old disk's, and the device may have had later revisions than that.
+        let newest = self.kept_failsafe.and(self.newest_plan());
+        let write = self.writer.unnumbered(newest.unwrap_or(revision), failsafe, out);
         let may_raise = out.permit_number.is_some() || *self.name != *LIMIT;
         // A settled value may be beyond what a schedule or a state now allows.
         let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
-        out.actions.push_back(match write.clone() {
-            write if !is_narrowed => Action::EndLease { write, may_raise },
+        let action = match write.clone() {
+            write if !is_narrowed || newest.is_some() => Action::EndLease { write, may_raise },
             write if !may_raise => Action::WriteUnlessHigher(write),
             write => Action::Write(write),
-        });
+        };
+        self.writer.tell(action, out);
         self.writer.note_sent(write);
     }
 }

@@ -5,6 +5,7 @@
 //! lease that an earlier start may have left, which only the disk can tell.
 
 use poletop_number::Number;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::{Output, OutputKind, Revision};
 
 use super::{Outputs, Port, Right};
@@ -31,10 +32,14 @@ impl Outputs {
                 None => port.writer.owed = port.assigned_failsafe(),
             }
         }
+        self.ports.each(|port| port.note_bequest(out.now));
         for Owed { device, name, revision, failsafe } in out.disk.saved().owed.iter().cloned() {
-            let port = self.find_or_add(&Output { device, name, kind: OutputKind::leased(failsafe) }, out.now);
+            let port = self.find_or_add(
+                &Output { device, name, kind: OutputKind::leased(failsafe), awaits_reports: false },
+                out.now,
+            );
             let port = &mut self.ports[port];
-            port.writer.owed = Some((revision, failsafe));
+            (port.writer.owed, port.kept_failsafe) = (Some((revision, failsafe)), Some((revision, failsafe)));
             port.dropping = port.dropping.map(|it| Dropping { was_made_safe: false, ..it });
         }
     }
@@ -61,7 +66,8 @@ impl Port {
         match (&self.assigned, self.dropping) {
             (_, Some(_)) => self.failsafe_due(),
             (None, None) => self.writer.owed.or(self.undelivered).or_else(running),
-            (Some(_), None) => self.writer.owed.or_else(running).filter(|_| !self.is_leased()),
+            (Some(_), None) if self.is_leased() => self.kept_failsafe,
+            (Some(_), None) => self.writer.owed.or_else(running),
         }
     }
 
@@ -69,13 +75,24 @@ impl Port {
     pub(super) fn pay(&mut self, holds_the_device: bool, out: &mut Outside) {
         let Some((revision, failsafe)) = self.writer.owed else { return };
         match self.right {
-            Right::None if !holds_the_device => self.writer.owed = None,
-            Right::None => self.fail_safe_unnumbered(revision, failsafe, out),
-            Right::Failsafe | Right::Write if self.assigned.is_none() => {
-                self.fail_safe_unnumbered(revision, failsafe, out)
+            Right::None if !holds_the_device => {
+                self.writer.owed = None;
+                return;
             }
-            _ => {}
+            Right::None => {}
+            Right::Failsafe | Right::Write if self.assigned.is_none() => {}
+            _ => return,
         }
+        if self.assigned.is_none() && self.is_left_to_its_timer(out) {
+            self.writer.owed = None;
+            return;
+        }
+        // An override bounds the fail-safe, but is no reason to replace a settled value at a device that has left.
+        if self.assigned.is_none() && self.bounding.is_overridden() {
+            let (device, output) = (self.device.clone(), self.name.clone());
+            out.actions.push_back(Action::Bound { device, output, allowed: Allowed::ANYTHING });
+        }
+        self.fail_safe_unnumbered(revision, failsafe, out);
     }
 
     /// The same for one that is now declared `hold`, once answers have had their turn. A command takes the place of that fail-safe.
@@ -107,7 +124,7 @@ impl Port {
         let is_over = self.last().is_some_and(|last| last.source == Source::Lapse) && !self.bounding.is_overridden();
         if self.writer.if_vacant.take().is_some() || is_over && !std::mem::replace(&mut self.writer.is_left_alone, true)
         {
-            out.actions.push_back(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() });
+            self.writer.tell(Action::LeaveAlone { device: self.device.clone(), output: self.name.clone() }, out);
         }
     }
 }

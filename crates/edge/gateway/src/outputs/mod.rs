@@ -4,14 +4,19 @@
 //! revision never goes down, a value that is in force is renewed and not written again, and no value outlives its lease.
 //!
 //! `decision` says whether a command is taken or why it waits, and `claim` what a leased output is then to have. Neither has
-//! an effect. `taking` carries that out, by way of `leased` or `held`, and `writer` numbers the writes.
+//! an effect. `taking` carries that out, by way of `leased` or `held`, and `writer` numbers the writes. Where programs
+//! share an output, each does all that by itself as one of its `claimants`, and `merging` writes what they come to.
 
+mod bequests;
 mod bounding;
 mod claim;
+mod claimants;
 mod decision;
 mod held;
 mod leased;
 mod leftovers;
+mod merging;
+mod ports;
 mod returning;
 mod rights;
 mod scheduled;
@@ -22,22 +27,25 @@ use std::sync::Arc;
 
 use bounding::Bounding;
 use claim::Claim;
+use claimants::Claimant;
 pub use decision::{Offer, Wait};
 use held::Held;
 use leftovers::Dropping;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
-use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, Revision};
+use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, ProgramName, Revision, Timing};
 use poletop_protocol::history::Control;
 use poletop_protocol::report::{HeldBack, Obeyed};
 use poletop_protocol::timing::PATIENCE;
+pub use ports::PortId;
+use ports::Ports;
 use returning::Returning;
 use scheduled::Scheduled;
 pub use taking::Taken;
 use writer::Writer;
 
 use crate::authority::Right;
-use crate::by_device::{ByDevice, OfDevice};
+use crate::by_device::OfDevice;
 use crate::clearance::Clearance;
 use crate::grant::Grant;
 use crate::outside::Outside;
@@ -49,13 +57,17 @@ use crate::{Instant, Source, Write};
 
 #[derive(Clone, Debug, Default)]
 pub struct Outputs {
-    ports: ByDevice<Port>,
+    ports: Ports,
+    /// As in any assignment so far.
+    merges_claims: bool,
     /// The number that versions now begin with.
     number: u64,
     pub saves: Saves,
     pub clearance: Clearance,
     /// When a permit last brought any devices or states.
     handed_over: Option<Instant>,
+    /// When the gateway was asked to stop, while it wants its leases renewed first.
+    leaving: Option<Instant>,
 }
 
 /// One output of one device, or one state.
@@ -70,6 +82,8 @@ pub struct Port {
     pub right: Right,
     /// The revision and the fail-safe of a lease that this start has ended, while the driver waits for its device, which has left the grid.
     undelivered: Option<(Revision, Number)>,
+    /// The plan of a long lease that the last start may have left running, and when that will have ended.
+    bequest: Option<(Revision, Instant)>,
     /// Whether it has taken an answer since the device last came to this gateway.
     has_had_an_answer: bool,
     returning: Returning,
@@ -79,9 +93,15 @@ pub struct Port {
     pub floor: Revision,
     /// The revision and the fail-safe of the plan whose deadline has just come, which need not be the newest.
     moved_to: Option<(Revision, Number)>,
+    /// While the newest plan is early and has a looser fail-safe: the revision and the fail-safe that it keeps. The disk has them too.
+    kept_failsafe: Option<(Revision, Number)>,
     /// A new output starts as if it had just had a whole answer, so that a plan which is still rolling out does not
     /// give it a needless fail-safe.
     pub basis: Basis,
+    /// When the first answer came that it has not taken since.
+    waiting_since: Option<Instant>,
+    /// When an answer last changed its value, and the count of news in that.
+    moved: (Instant, u32),
     pub reach: Reach,
     trail: Trail,
     turns: Turns,
@@ -92,6 +112,12 @@ pub struct Port {
     held_back: Option<(HeldBack, Instant)>,
     /// Matters only while the output is leased.
     claim: Option<Claim>,
+    /// In order of name. It has none until a named program has been deployed.
+    claimants: Vec<Claimant>,
+    /// The place of the one whose claim is in force.
+    winner: usize,
+    /// For a claimant: the last plan that has offered to loosen it.
+    loosens_under: Revision,
     /// Matters only while the output is declared `hold`.
     pub held: Held,
     /// Those that bound it, each with what it says of this output.
@@ -107,11 +133,21 @@ pub struct Basis {
     pub revision: Revision,
     /// How many gateways it lacked.
     pub missing: u32,
+    /// The same of the last that was [whole](crate::whole), or 0 if the output could depend on none of them.
+    pub missing_when_whole: u32,
     pub expires: Instant,
+    timing: Timing,
+}
+
+impl Basis {
+    /// As [`Grant::dated`], or earlier.
+    pub fn dated(&self) -> Instant {
+        self.expires - self.timing.lease()
+    }
 }
 
 impl Outputs {
-    pub fn port(&self, port: usize) -> &Port {
+    pub fn port(&self, port: PortId) -> &Port {
         &self.ports[port]
     }
 
@@ -119,16 +155,22 @@ impl Outputs {
         &self.ports
     }
 
-    pub fn reach(&mut self, port: usize) -> &mut Reach {
+    /// An answer is wanted whose readings are from after this: to rest on the schedules' present rows, or to be left running.
+    pub fn awaited(&self) -> Option<Instant> {
+        let own_rows = self.saves.earliest_first_reading.filter(|&it| it < Instant::NEVER);
+        own_rows.max(self.clearance.awaited).max(self.leaving)
+    }
+
+    pub fn reach(&mut self, port: PortId) -> &mut Reach {
         &mut self.ports[port].reach
     }
 
-    pub fn turns(&mut self, port: usize) -> &mut Turns {
+    pub fn turns(&mut self, port: PortId) -> &mut Turns {
         &mut self.ports[port].turns
     }
 
     /// If it is on an older plan than this, all that that has granted ends now. It gets this plan's answer, or else its fail-safe.
-    pub fn move_on(&mut self, port: usize, revision: Revision, failsafe: Option<Number>, now: Instant) {
+    pub fn move_on(&mut self, port: PortId, revision: Revision, failsafe: Option<Number>, now: Instant) {
         self.ports[port].move_on(revision, failsafe, now);
     }
 
@@ -161,37 +203,18 @@ impl Outputs {
         obeyed.map_or(Command::Failsafe, |obeyed| obeyed.command.clone())
     }
 
-    pub fn find_or_add(&mut self, Output { device, name, .. }: &Output, added: Instant) -> usize {
-        self.ports.place(device, |port| port.is(device, name)).unwrap_or_else(|| {
-            let (device, name) = (device.clone(), name.clone());
-            let basis = Basis { revision: Revision(0), missing: 0, expires: added + PATIENCE };
-            self.ports.push(Port {
-                writer: Writer::new(device.clone(), name.clone(), self.number),
-                device,
-                name,
-                assigned: None,
-                right: Right::NotYet,
-                dropping: None,
-                undelivered: None,
-                has_had_an_answer: false,
-                returning: Returning::new(basis.expires),
-                shares_rows: false,
-                floor: Revision(0),
-                moved_to: None,
-                basis,
-                reach: Reach::default(),
-                trail: Trail::default(),
-                turns: Turns::default(),
-                obeyed: None,
-                held_back: None,
-                claim: None,
-                held: Held::new(added),
-                overrides: Vec::new(),
-                bounding: Bounding::default(),
-                scheduled: Scheduled::default(),
-            });
+    /// The port for which a program's answers are.
+    pub fn port_of(&mut self, program: &ProgramName, output: &Output, added: Instant) -> PortId {
+        let own = self.find_or_add(output, added);
+        if output.kind.failsafe().is_some() { self.ports.within(own, program) } else { own }
+    }
+
+    fn find_or_add(&mut self, Output { device, name, .. }: &Output, added: Instant) -> PortId {
+        let place = self.ports.place(device, |port| port.is(device, name)).unwrap_or_else(|| {
+            self.ports.push(Port::new(device.clone(), name.clone(), self.number, added));
             self.ports.len() - 1
-        })
+        });
+        place.into()
     }
 
     /// Takes up the outputs that an assignment serves, each with the revision of its duty, and those that it has as `dropped`. Any
@@ -204,7 +227,7 @@ impl Outputs {
     ) {
         self.saves.note_assignment();
         let before = Vec::from_iter(self.ports.iter_mut().map(|port| (port.assigned.take(), port.dropping.take())));
-        let before = |place: usize| before.get(place).cloned().unwrap_or_default();
+        let before = |port: PortId| before.get(port.place).cloned().unwrap_or_default();
         for (revision, output) in served {
             let place = self.find_or_add(output, now);
             let (assigned, dropping) = before(place);
@@ -234,17 +257,24 @@ impl Outputs {
 
     /// Shortens each lease to what other hosts have granted. One that only these hosts had granted ends now.
     pub fn void_grants(&mut self, is_void: impl Fn(NodeId) -> bool, now: Instant) {
-        for port in &mut self.ports {
+        self.ports.each(|port| {
             if let Some(until) = port.writer.forget_backers(&is_void, now) {
                 port.end_claim_by(until);
                 port.writer.end_lease_by(until);
             }
-        }
+        });
     }
 
-    /// Ends every lease now. An output that this start has yet to write may have a setpoint of the last one's.
+    /// Ends every lease now, but for the [`bequests`]. An output that this start has yet to write may have a setpoint of the last one's.
     pub fn stop(&mut self, out: &mut Outside) {
         for port in &mut self.ports {
+            if port.may_be_left(out) || port.keeps_its_bequest(out) {
+                continue;
+            }
+            for claimant in &mut port.claimants {
+                claimant.port.writer.end_lease(out);
+                claimant.hand_in(out);
+            }
             if port.last().is_some_and(|last| last.source == Source::Rule) {
                 port.writer.end_lease(out);
             }
@@ -258,24 +288,11 @@ impl Outputs {
 
     /// Ends leases that have run out, and gives a fail-safe to each output that nobody has spoken for.
     pub fn advance(&mut self, out: &mut Outside) {
-        for port in &mut self.ports {
-            port.follow_schedules(out);
-            port.writer.lapse_if_due(out);
-            port.pay_if_held(out);
-            // It has been dropped, or the host that gave its command has been revoked.
-            if !port.is_served() || port.writer.backers.iter().all(|&(_, until)| until <= out.now) {
-                held::withdraw(&mut port.writer, out);
+        self.ports.each(|port| {
+            if !port.is_merging() {
+                port.advance(&self.saves, out);
             }
-            port.fail_safe_if_due(&self.saves, out);
-            // It has left that plan for one that declares it `hold`, and that has had nothing to write.
-            if port.last().is_some_and(|last| last.revision < port.basis.revision) {
-                port.writer.end_lease(out);
-            }
-            port.watch(out);
-            if let Some(lease) = port.writer.running_lease() {
-                out.wake_by(lease.expires);
-            }
-        }
+        });
         self.save_owed_failsafes(out);
     }
 }
@@ -287,8 +304,70 @@ impl OfDevice for Port {
 }
 
 impl Port {
+    fn new(device: DeviceName, name: Arc<str>, number: u64, added: Instant) -> Port {
+        let basis = Basis {
+            revision: Revision(0),
+            missing: 0,
+            missing_when_whole: 0,
+            expires: added + PATIENCE,
+            timing: Timing::USUAL,
+        };
+        Port {
+            writer: Writer::new(device.clone(), name.clone(), number),
+            device,
+            name,
+            assigned: None,
+            right: Right::NotYet,
+            dropping: None,
+            undelivered: None,
+            bequest: None,
+            has_had_an_answer: false,
+            returning: Returning::new(basis.expires),
+            shares_rows: false,
+            floor: Revision(0),
+            moved_to: None,
+            waiting_since: None,
+            moved: (Instant::LONG_AGO, 0),
+            kept_failsafe: None,
+            basis,
+            reach: Reach::default(),
+            trail: Trail::default(),
+            turns: Turns::default(),
+            obeyed: None,
+            held_back: None,
+            claim: None,
+            claimants: Vec::new(),
+            winner: 0,
+            loosens_under: Revision(0),
+            held: Held::new(added),
+            overrides: Vec::new(),
+            bounding: Bounding::default(),
+            scheduled: Scheduled::default(),
+        }
+    }
+
     fn is(&self, device: &DeviceName, output: &str) -> bool {
         self.device == *device && *self.name == *output
+    }
+
+    fn advance(&mut self, saves: &Saves, out: &mut Outside) {
+        self.follow_schedules(out);
+        self.keep_a_tighter_failsafe(saves);
+        self.writer.lapse_if_due(out);
+        self.pay_if_held(out);
+        // It has been dropped, or the host that gave its command has been revoked.
+        if !self.is_served() || self.writer.backers.iter().all(|&(_, until)| until <= out.now) {
+            held::withdraw(&mut self.writer, out);
+        }
+        self.fail_safe_if_due(out);
+        // It has left that plan for one that declares it `hold`, and that has had nothing to write.
+        if self.last().is_some_and(|last| last.revision < self.basis.revision) {
+            self.writer.end_lease(out);
+        }
+        self.watch(out);
+        if let Some(lease) = self.writer.running_lease() {
+            out.wake_by(lease.expires);
+        }
     }
 
     /// The write in force.
@@ -360,16 +439,16 @@ impl Port {
         Some((*revision, self.scheduled.failsafe(*revision, kind.failsafe())?))
     }
 
-    /// The same, unless it has been dropped and has had that.
+    /// The same, unless that is too early, or it has been dropped and has had that.
     fn failsafe_due(&self) -> Option<(Revision, Number)> {
-        self.assigned_failsafe().filter(|_| !self.has_its_last_failsafe())
+        self.kept_failsafe.or(self.assigned_failsafe()).filter(|_| !self.has_its_last_failsafe())
     }
 
     /// The value in force, and what is deciding it. `None` for a state, and for an output that has never been written or
     /// has been dropped.
     pub fn control(&self, now: Instant) -> Option<(Number, Control)> {
         let last = self.last().filter(|_| self.is_served())?;
-        let control = match (last.lease, last.source) {
+        let control = match (last.lease, self.origin_of(last).0) {
             (Some(_), Source::Rule) if self.bounding.allowed.is_bounded_at(last.value) => Control::Override,
             (Some(_), Source::Rule) => Control::Rule,
             (Some(_), Source::Failsafe) => Control::Failsafe,
@@ -387,8 +466,10 @@ impl Port {
 
     /// Whether the answer in force is of another plan than its assignment has for it.
     pub fn obeys_another_plan(&self, now: Instant) -> bool {
-        let is_in_force = self.basis.revision > Revision(0) && now < self.basis.expires;
-        is_in_force && self.newest_plan().is_some_and(|revision| revision != self.basis.revision)
+        self.with_claimants().any(|port| {
+            let is_in_force = port.basis.revision > Revision(0) && now < port.basis.expires;
+            is_in_force && port.newest_plan().is_some_and(|revision| revision != port.basis.revision)
+        })
     }
 
     /// An answer that was held up may end sooner than the lease that it has confirmed. A plan that it has left serves it no more.

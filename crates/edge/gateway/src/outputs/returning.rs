@@ -16,8 +16,8 @@ pub struct Returning {
     /// If it has lacked only a reading since then, while its hosts have gone on answering: the end of their last answer.
     unread_until: Option<Instant>,
     wait: Option<Return>,
-    /// [`Saves::earliest_first_lease`] as it was when the gateway had caught up, and when that was. Later saves do not keep it out.
-    first_lease: Option<(Instant, Instant)>,
+    /// [`Saves::earliest_first_reading`] as it was when the gateway had caught up, and when that was. Later saves do not keep it out.
+    first_reading: Option<(Instant, Instant)>,
 }
 
 /// Where an output stands, as an answer finds it.
@@ -32,7 +32,7 @@ pub struct Standing {
 
 impl Returning {
     pub fn new(in_touch_until: Instant) -> Returning {
-        Returning { in_touch_until, unread_until: None, wait: None, first_lease: None }
+        Returning { in_touch_until, unread_until: None, wait: None, first_reading: None }
     }
 
     /// The output has taken the answer.
@@ -43,7 +43,7 @@ impl Returning {
             (self.in_touch_until, self.wait) = (grant.expires, self.wait.and_then(|it| it.ended(now)));
             self.unread_until = None;
         }
-        self.first_lease = None;
+        self.first_reading = None;
     }
 }
 
@@ -81,9 +81,9 @@ impl Port {
         }
         let is_in_service = self.has_had_an_answer && now <= self.basis.expires && !is_returning;
         let is_cleared = !is_returning || self.returning.wait.is_some_and(|it| it.is_cleared);
-        let present = saves.earliest_first_lease.filter(|&it| it < Instant::NEVER).map(|it| (it, now));
-        let lately = self.returning.first_lease.filter(|&(_, at)| now < at + 2 * PATIENCE);
-        self.returning.first_lease = lately.or(present).filter(|_| is_cleared && !is_in_service);
+        let present = saves.earliest_first_reading.filter(|&it| it < Instant::NEVER).map(|it| (it, now));
+        let lately = self.returning.first_reading.filter(|&(_, at)| now < at + 2 * PATIENCE);
+        self.returning.first_reading = lately.or(present).filter(|_| is_cleared && !is_in_service);
         Standing { is_in_service, is_cut_off, is_cleared }
     }
 
@@ -101,10 +101,10 @@ impl Port {
             return Some(Reason::CatchingUp);
         }
         let is_the_newest = self.newest_plan() == Some(grant.revision);
-        let first_lease = self.returning.first_lease.map(|(it, _)| it).or(saves.earliest_first_lease);
-        let has_old_rows = (Some(grant.expires) < first_lease).then_some(Reason::LacksRows);
+        let first_reading = self.returning.first_reading.map(|(it, _)| it).or(saves.earliest_first_reading);
+        let has_old_rows = (Some(grant.dated()) < first_reading).then_some(Reason::LacksRows);
         let entry = saves.bars_entry(is_the_newest, now).or(has_old_rows).filter(|_| !standing.is_in_service);
-        let raise = saves.bars_a_raise(grant.revision, is_the_newest).filter(|_| self.would_be_raised_by(command, now));
+        let raise = saves.bars_a_raise(grant.revision, is_the_newest).filter(|_| self.would_be_raised_by(offer, now));
         let is_too_early = saves.is_early(grant.revision) && self.would_be_loosened_by(offer, now);
         entry.or(raise).or(is_too_early.then_some(Reason::LacksAPart))
     }

@@ -22,7 +22,7 @@ impl Outputs {
         let mut leaving = BTreeSet::new();
         let served = self.ports.iter().filter(|port| port.assigned.is_some());
         let served = BTreeSet::from_iter(served.map(|port| port.device.clone()));
-        for port in &mut self.ports {
+        self.ports.each(|port| {
             let Authority { right, is_held, may_be_awaited, has_an_old_disk } = authority(&port.device, out);
             port.writer.number = number;
             if matches!(port.right, Right::None | Right::IfVacant) {
@@ -46,12 +46,12 @@ impl Outputs {
                 port.pay(is_held, out);
             }
             let leased = port.last().filter(|last| last.lease.is_some()).map(|last| last.revision);
-            if port.right == Right::None && port.let_go(out) {
+            if port.right == Right::None && port.let_go(out) && port.writer.unmerged.is_none() {
                 let leased = leased.filter(|_| may_be_awaited);
                 port.undelivered = leased.map(|revision| (revision, port.declared_failsafe()));
                 leaving.insert(port.device.clone());
             }
-        }
+        });
         leaving
     }
 
@@ -65,7 +65,7 @@ impl Outputs {
     #[cfg(test)]
     pub fn permit_all(&mut self, number: u64) {
         (self.number, self.saves.whole_up_to) = (number, poletop_plan::Revision(u64::MAX));
-        self.ports.iter_mut().for_each(|port| (port.right, port.writer.number) = (Right::Write, number));
+        self.ports.each(|port| (port.right, port.writer.number) = (Right::Write, number));
     }
 
     /// A permit has brought devices or states.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use poletop_number::Number;
 use poletop_plan::Revision;
 
-use super::{Outputs, Port, Writer};
+use super::{Outputs, Port, PortId, Writer};
 use crate::Instant;
 use crate::outside::Outside;
 
@@ -17,32 +17,40 @@ pub struct Scheduled {
     /// Rows that were saved after the newest plan would raise an older one's above its own. So the output leaves the older.
     is_overtaken: bool,
     /// Until then the device's rows may be on their way.
-    awaited_until: Option<Instant>,
+    pub awaited_until: Option<Instant>,
 }
 
 impl Scheduled {
     pub fn failsafe(&self, revision: Revision, declared: Option<Number>) -> Option<Number> {
         declared.map(|declared| self.failsafes.get(&revision).copied().unwrap_or(declared))
     }
+
+    /// For an output that programs share: its revision with the `take` of their fail-safes, and the latest that any awaits its rows.
+    pub fn merge(&mut self, failsafe: Option<(Revision, Number)>, awaited_until: Option<Instant>) {
+        if self.failsafes.first_key_value().map(|(&revision, &failsafe)| (revision, failsafe)) != failsafe {
+            (self.failsafes, self.has_changed) = (BTreeMap::from_iter(failsafe), true);
+        }
+        self.awaited_until = awaited_until;
+    }
 }
 
 impl Outputs {
-    pub fn await_rows(&mut self, port: usize, until: Instant) {
+    pub fn await_rows(&mut self, port: PortId, until: Instant) {
         self.ports[port].scheduled.awaited_until = Some(until);
     }
 
     /// Gives the writes that the driver has yet to be handed their present fail-safes.
     pub fn amend_failsafes(&mut self, out: &mut Outside) {
-        for Port { scheduled, bounding, writer, .. } in self.ports.iter_mut().filter(|port| port.scheduled.has_changed)
-        {
-            if let Some(&failsafe) = writer.last.as_ref().and_then(|last| scheduled.failsafes.get(&last.revision)) {
+        self.ports.each(|Port { scheduled, bounding, writer, .. }| {
+            let last = writer.last.as_ref().filter(|_| scheduled.has_changed);
+            if let Some(&failsafe) = last.and_then(|last| scheduled.failsafes.get(&last.revision)) {
                 writer.amend(bounding.allowed.bound(failsafe), out);
             }
-        }
+        });
     }
 
     /// From now on it takes the place of the fail-safe that the plan of this revision declares.
-    pub fn schedule_failsafe(&mut self, port: usize, revision: Revision, failsafe: Number) {
+    pub fn schedule_failsafe(&mut self, port: PortId, revision: Revision, failsafe: Number) {
         let port = &mut self.ports[port];
         let newer = port.assigned_failsafe().filter(|&(newest, _)| revision < newest.min(self.saves.rows_follow));
         let Port { scheduled, floor, writer: Writer { owed, last, .. }, .. } = port;

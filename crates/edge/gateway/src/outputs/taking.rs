@@ -6,7 +6,7 @@ use poletop_protocol::{Reason, Remote};
 
 use super::decision::{Decision, Offer, Wait};
 use super::returning::Standing;
-use super::{Basis, Outputs, Port};
+use super::{Basis, Outputs, Port, PortId};
 use crate::outside::Outside;
 use crate::{Instant, Source};
 
@@ -21,7 +21,7 @@ pub enum Taken {
 
 impl Outputs {
     /// Decides what to do with a command, and does that.
-    pub fn offer(&mut self, port: usize, offer: &Offer, out: &mut Outside) -> Taken {
+    pub fn offer(&mut self, port: PortId, offer: &Offer, out: &mut Outside) -> Taken {
         let standing = self.hear(port, offer, out.now);
         let decision = self.decide(port, offer, standing, out.now);
         self.ports[port].carry_out(decision, offer, standing, out)
@@ -29,7 +29,7 @@ impl Outputs {
 
     /// The same with no decision, to show that a model would notice.
     #[cfg(test)]
-    pub fn force(&mut self, port: usize, offer: &Offer, out: &mut Outside) -> Taken {
+    pub fn force(&mut self, port: PortId, offer: &Offer, out: &mut Outside) -> Taken {
         let decision = self.ports[port].acceptance(offer, out.now);
         self.ports[port].carry_out(decision, offer, Standing::OUT_OF_SERVICE, out)
     }
@@ -37,27 +37,41 @@ impl Outputs {
     /// So that a model has fewer states. Its answers are all in order.
     #[cfg(test)]
     pub fn forget_what_decides_nothing(&mut self) {
-        self.ports.iter_mut().for_each(|port| (port.held_back, port.trail) = (None, crate::trail::Trail::default()));
+        self.ports.iter_mut().for_each(|port| {
+            (port.held_back, port.trail) = (None, crate::trail::Trail::default());
+            (port.waiting_since, port.moved) = (None, (Instant::LONG_AGO, 0));
+        });
     }
 
     /// Notes that hosts answer for the output, whatever becomes of this answer.
-    fn hear(&mut self, port: usize, Offer { kind, command, grant, .. }: &Offer, now: Instant) -> Standing {
+    fn hear(&mut self, port: PortId, offer @ Offer { kind, command, grant, .. }: &Offer, now: Instant) -> Standing {
+        self.ports[port.own()].note_an_answer(now);
         let port = &mut self.ports[port];
         if !port.right.covers(kind) || grant.revision < port.floor {
             return Standing::OUT_OF_SERVICE;
         }
+        if port.writer.unmerged.is_some() && port.is_loosened_by(offer, now) {
+            port.loosens_under = port.loosens_under.max(grant.revision);
+        }
+        port.waiting_since.get_or_insert(now);
         port.catch_up((command, grant), &self.saves, &mut self.clearance, now)
     }
 
     /// The command is now the one in force. Its cut can be traced from `answer`.
-    pub fn note_obeyed(&mut self, port: usize, offer: &Offer, answer: Remote) {
+    pub fn note_obeyed(&mut self, port: PortId, offer: &Offer, answer: Remote) {
         let port = &mut self.ports[port];
         let command = port.within_bounds(offer).clone();
         port.obeyed = Some(Obeyed { command, revision: offer.grant.revision, answer: Some(answer) });
     }
 
     /// Under this plan the output is offered nothing, for a reason that will soon be out of date.
-    pub fn note_no_offer(&mut self, port: usize, reason: Reason, revision: Revision, (now, until): (Instant, Instant)) {
+    pub fn note_no_offer(
+        &mut self,
+        port: PortId,
+        reason: Reason,
+        revision: Revision,
+        (now, until): (Instant, Instant),
+    ) {
         let port = &mut self.ports[port];
         if port.takes(revision) && port.basis.expires <= now && port.held_back(now).is_none() {
             port.held_back = Some((HeldBack { command: None, revision, reason }, until));
@@ -94,6 +108,9 @@ impl Port {
             }
         };
         let has_moved = is_a_change || self.last().map(|last| last.version) != before;
+        if is_a_change {
+            self.moved = (out.now, offer.news);
+        }
         if let Some(step) = step.filter(|_| has_moved && (offer.kind.failsafe().is_some() || version.is_some())) {
             self.trail.follow(step, offer.route, out.now);
         }
@@ -115,7 +132,16 @@ impl Port {
         self.writer.lapse_if_due(out);
         self.returning.note_taken(standing, grant, out.now);
         (self.has_had_an_answer, self.shares_rows, self.floor) = (true, grant.shares_rows, grant.revision);
-        self.basis = Basis { revision: grant.revision, missing: grant.missing, expires: grant.expires };
+        let lacked = if offer.is_partial { grant.missing } else { 0 };
+        let missing_when_whole = if offer.is_whole { lacked } else { self.basis.missing_when_whole };
+        self.basis = Basis {
+            revision: grant.revision,
+            missing: grant.missing,
+            missing_when_whole,
+            expires: grant.expires,
+            timing: grant.timing,
+        };
+        self.waiting_since = None;
         // The answer in force is offered again after each that is refused, and must not hide why that was.
         self.held_back.take_if(|(held, until)| {
             let is_later = held.revision <= grant.revision && *until < grant.expires;

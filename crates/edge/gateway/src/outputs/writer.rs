@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::permit::VERSIONS_IN_A_PERMIT;
-use poletop_plan::{DeviceName, NodeId, Revision};
+use poletop_plan::{DeviceName, NodeId, Revision, Timing};
 
 use super::Grant;
 use crate::outside::Outside;
@@ -27,6 +27,10 @@ pub struct Writer {
     pub is_left_alone: bool,
     /// The revision and the fail-safe of a lease that an earlier start may have left in force.
     pub owed: Option<(Revision, Number)>,
+    /// That with the longest lease, of the plans that have had the output in this start.
+    pub slowest: Timing,
+    /// For one program of an output that merges their claims: its writes since the last merge. The driver is told nothing of it.
+    pub unmerged: Option<Vec<Write>>,
 }
 
 /// For how long a write is good.
@@ -48,16 +52,19 @@ impl Writer {
             if_vacant: None,
             is_left_alone: false,
             owed: None,
+            slowest: Timing::USUAL,
+            unmerged: None,
         }
     }
 
     /// The next write, with its version.
     pub fn numbered(&mut self, (value, source): (Number, Source), whose: (Revision, Arc<str>), term: Term) -> Write {
+        let may_be_in_force = self.last.is_none() && self.slowest.is_long();
         self.version = self.version.max(self.number * VERSIONS_IN_A_PERMIT) + 1;
         self.backers.clear();
         let (device, output, version, (revision, host)) = (self.device.clone(), self.name.clone(), self.version, whose);
         let (lease, hold) = match term {
-            Term::Lease(lease) => (Some(lease), None),
+            Term::Lease(lease) => (Some(Lease { longest: self.slowest.lease(), may_be_in_force, ..lease }), None),
             Term::Hold(hold) => (None, Some(hold)),
         };
         Write { device, output, value, source, revision, version, host, lease, hold }
@@ -65,12 +72,26 @@ impl Writer {
 
     pub fn unnumbered(&self, revision: Revision, failsafe: Number, out: &Outside) -> Write {
         let (device, output, host) = (self.device.clone(), self.name.clone(), out.name.clone());
-        let (value, lease) = (failsafe, Some(Lease { failsafe, expires: out.now }));
+        let (value, lease) = (failsafe, Some(Lease::new(failsafe, out.now)));
         Write { device, output, value, source: Source::Lapse, revision, version: 0, host, lease, hold: None }
     }
 
+    /// All that the driver is told of the output goes this way.
+    pub fn tell(&mut self, action: Action, out: &mut Outside) {
+        match (&mut self.unmerged, action) {
+            (None, action) => out.actions.push_back(action),
+            (Some(writes), Action::Write(write)) => writes.push(write),
+            (Some(_), _) => {}
+        }
+    }
+
+    /// What each of its writes, renewals and lapses adds to the gateway's counters.
+    pub fn weight(&self) -> u64 {
+        self.unmerged.is_none().into()
+    }
+
     pub fn send(&mut self, write: Write, out: &mut Outside) {
-        out.actions.push_back(Action::Write(write.clone()));
+        self.tell(Action::Write(write.clone()), out);
         self.note_sent(write);
     }
 
@@ -87,6 +108,7 @@ impl Writer {
             Action::Write(write) if is_it(write) => Some(write),
             _ => None,
         });
+        let queued = self.unmerged.as_mut().map_or(queued, |writes| writes.last_mut());
         if let Some((queued, own)) = queued.and_then(|write| write.lease.as_mut()).zip(last.lease.as_mut()) {
             (queued.failsafe, own.failsafe) = (failsafe, failsafe);
         }
@@ -95,7 +117,7 @@ impl Writer {
     /// A renewal never shortens what was granted.
     pub fn renew(&mut self, expires: Instant, out: &mut Outside) {
         if self.last.as_ref().is_some_and(|last| last.granted_until() < Some(expires)) {
-            out.counters.renewals += 1;
+            out.counters.renewals += self.weight();
             self.move_the_end(expires, out);
         }
     }
@@ -104,7 +126,7 @@ impl Writer {
     pub fn move_the_end(&mut self, expires: Instant, out: &mut Outside) {
         if let Some(last) = &mut self.last {
             last.renew(expires);
-            out.actions.push_back(Action::Renew { device: self.device.clone(), output: self.name.clone(), expires });
+            self.tell(Action::Renew { device: self.device.clone(), output: self.name.clone(), expires }, out);
         }
     }
 
@@ -140,8 +162,9 @@ impl Writer {
         let has_ended = self.running_lease().is_some_and(|lease| lease.expires <= out.now);
         if let Some(last) = self.last.as_mut().filter(|_| has_ended) {
             last.lapse();
-            out.counters.lapses += 1;
-            out.actions.push_back(Action::Write(last.clone()));
+            let lapse = Action::Write(last.clone());
+            out.counters.lapses += self.weight();
+            self.tell(lapse, out);
         }
     }
 }

@@ -6,17 +6,16 @@ use std::time::Duration;
 use poletop_plan::permit::{Permit, Terms};
 use poletop_plan::{Assignment, DeviceName, OutputKind, Revision, SealedAssignment, StateKind};
 use poletop_protocol::message::Remit;
-use poletop_protocol::timing::LONGEST_LEASE;
 
 use crate::authority::Right;
 use crate::outside::Outside;
 use crate::{Instant, Saved};
 
-/// Nothing is written for this long after a start. By then every lease of the last start has ended, so none is written a
-/// second time, and its last requests to equipment have arrived.
+/// Nothing is written for this long after a start. By then the last start's requests to equipment have arrived, and any
+/// usual lease of its has ended. A longer one [may still be in force](crate::Lease::may_be_in_force).
 pub const SILENCE: Duration = Duration::from_secs(2);
 
-const _: () = assert!(SILENCE.as_millis() >= LONGEST_LEASE.as_millis());
+const _: () = assert!(SILENCE.as_millis() >= poletop_plan::Timing::USUAL.lease().as_millis());
 
 #[derive(Clone, Debug)]
 pub struct Rights {

@@ -6,7 +6,8 @@
 //! so it goes by the answer's past, which still has its row.
 
 use poletop_number::Number;
-use poletop_plan::{Command, Input, Output, PlanName, Revision, StateColumn};
+use poletop_plan::{Command, Input, Output, PlanName, Revision, StateColumn, Timing};
+use poletop_protocol::timing::UNWATCHED;
 
 use super::{State, States, within};
 use crate::Instant;
@@ -16,8 +17,11 @@ use crate::Instant;
 pub struct Evidence<'a> {
     /// When the oldest of them was taken, at the latest.
     pub oldest: Instant,
+    /// See [`Grant::measured`](crate::grant::Grant::measured).
+    pub measured: Instant,
     /// When the answer's lease ends.
     pub expires: Instant,
+    pub timing: Timing,
     /// For a timer: since when its atom has held, as far back as the answer could see.
     pub held_since: Option<Instant>,
     /// Whether it was seen to be false just before.
@@ -37,6 +41,11 @@ pub struct Evidence<'a> {
 }
 
 impl Evidence<'_> {
+    /// That is a second after its answer has lapsed.
+    fn tends_until(&self) -> Instant {
+        self.oldest + UNWATCHED + self.timing.of_frames().beyond_usual()
+    }
+
     /// The latest that a spell can really have begun, which this answer dates from `since`. No reading was taken after now, so
     /// none is dated too early by more than the answer's age.
     pub(super) fn begun_by(&self, since: Instant, now: Instant) -> Instant {
@@ -57,10 +66,10 @@ impl States {
     }
 
     /// A state loses nothing by a command that would not move it, even if that is withheld. While it is missing, none shows that.
-    pub fn tend_if_at_rest(&mut self, output: &Output, command: &Command, oldest: Instant) {
+    pub fn tend_if_at_rest(&mut self, output: &Output, command: &Command, evidence: Evidence) {
         let is_at_rest = |it: &State| it.is_commanded_by(output) && it.would_move(command) == Some(false);
         if let Some(state) = self.states.find_mut(&output.device, is_at_rest) {
-            state.tended = state.tended.map(|tended| tended.max(oldest));
+            state.tended = state.tended.map(|tended| tended.max(evidence.tends_until()));
         }
     }
 }
@@ -79,12 +88,12 @@ impl State {
     pub(super) fn tend(&mut self, command: &Command, evidence: Evidence) -> bool {
         let tends = if self.is_timer() { *command != Command::Failsafe } else { evidence.is_the_rules_own };
         let was_untended = self.is_untended();
-        self.tended = self.tended.max(tends.then_some(evidence.oldest));
+        self.tended = self.tended.max(tends.then_some(evidence.tends_until()));
         was_untended && !self.is_untended()
     }
 
     /// Whether the readings behind a command are young enough. Any are for a timer, unless it would jump.
-    pub(super) fn admits(&mut self, command: &Command, oldest: Instant) -> bool {
+    pub(super) fn admits(&mut self, command: &Command, Evidence { oldest, measured, .. }: Evidence) -> bool {
         let would_move = match command {
             Command::Next(row) => !self.has_row(row),
             Command::Rate(_) => !self.is_timer(),
@@ -92,6 +101,16 @@ impl State {
         };
         self.is_waiting = (would_move || self.is_waiting && !self.is_timer()) && oldest <= self.jumped;
         let is_admitted = oldest > self.jumped || self.is_timer() && !would_move;
+        // A meter that seldom reports has yet to show what the last jump did.
+        if is_admitted
+            && would_move
+            && matches!(command, Command::Next(_))
+            && measured < oldest
+            && measured <= self.acted
+        {
+            self.rate = None;
+            return false;
+        }
         self.has_been_commanded |= is_admitted && *command != Command::Failsafe;
         is_admitted
     }

@@ -137,6 +137,10 @@ impl States {
         &self.keeping.rows
     }
 
+    pub fn awaits_the_hosts_rows(&self) -> bool {
+        self.keeping.progress == Progress::DiskRead && self.states.iter().any(State::is_kept)
+    }
+
     /// Those of the states that the gateway now has.
     pub fn rows_in_use(&self) -> impl Iterator<Item = &SavedState> {
         let in_use = self.states.iter().filter(|state| state.is_saved());
@@ -159,6 +163,9 @@ impl States {
         let Keeping { tenure: last, progress: had, written, .. } = self.keeping;
         if (last, had, written) == (tenure, progress, self.keeping.rows.edition()) {
             return;
+        }
+        if self.awaits_the_hosts_rows() && progress == Progress::HostsHeard {
+            out.wake_by(out.now);
         }
         (self.keeping.tenure, self.keeping.progress) = (tenure, progress);
         // What a rate has added to a row that is leaving was added under the last permit.

@@ -69,7 +69,7 @@ impl States {
         }
         let last = std::mem::replace(&mut self.assigned, revision);
         let drop = |state| Dropped {
-            state: State { unsaved: None, setting: Setting::None, ..state },
+            state: State { unsaved: None, setting: Setting::None, is_done_without: false, ..state },
             last,
             by: revision,
             at: out.now,
@@ -95,7 +95,7 @@ impl States {
         let is_live = state.is_commanded_by(output) && out.now < evidence.expires && !self.is_frozen;
         let command = state.heeded(command, evidence);
         self.edition += u64::from(is_live && state.tend(command, evidence));
-        if is_live && state.admits(command, evidence.oldest) {
+        if is_live && state.admits(command, evidence) {
             self.edition += u64::from(state.obey(command, evidence, out.now) | state.follow_spell(out));
             self.copy_leading_forms(out);
         }
@@ -169,6 +169,7 @@ impl State {
         let row: Values = self.spec.columns.iter().filter_map(value).collect();
         let jumps = leader.jumped >= self.jumped && !self.has_row(&row);
         (self.rate, self.timer.held_until, self.tended) = (None, None, self.tended.max(leader.tended));
+        self.acted = self.acted.max(leader.acted);
         self.set(&row);
         if jumps {
             self.jumped = now.max(leader.jumped + Duration::from_micros(1));

@@ -60,7 +60,7 @@ struct State {
     /// The same of its first form.
     first_since: Revision,
     has_been_commanded: bool,
-    /// The oldest reading of the last command that it was free to follow. `None` once that is too old.
+    /// When the last command that it was free to follow will be too old. `None` once it is.
     tended: Option<Instant>,
     /// As in the [`Evidence`] that it last obeyed.
     unreached: Option<(PlanName, u32)>,
@@ -71,6 +71,8 @@ struct State {
     rate: Option<(Values, Instant)>,
     /// For a timer, this is also from when it counts.
     jumped: Instant,
+    /// When a command last made it jump. A `kept` row may have done so just before it came here.
+    acted: Instant,
     /// Whether it has jumped, or has ignored a command that would have moved it, and no readings from after its jump have come since.
     is_waiting: bool,
     timer: Timer,
@@ -116,7 +118,7 @@ impl States {
         let Some(state) = self.states.find_mut(&output.device, is_meant) else { return false };
         let command = state.heeded(command, evidence);
         self.edition += u64::from(state.follow_atom(output, evidence.planned) | state.tend(command, evidence));
-        if !state.admits(command, evidence.oldest) {
+        if !state.admits(command, evidence) {
             return false;
         }
         match command {
@@ -151,8 +153,11 @@ impl States {
             self.edition += u64::from(self.is_frozen && state.timer.freeze());
             state.integrate(out.now);
             let has_counted = !self.is_frozen && state.follow_spell(out);
-            let is_left = state.tended.take_if(|&mut tended| out.has_come(tended + UNWATCHED)).is_some();
+            let is_left = state.tended.take_if(|&mut tended| out.has_come(tended)).is_some();
             self.edition += u64::from(state.follow_saving(&self.keeping, out) || has_counted || is_left);
+        }
+        // Only a gateway that is assigned a state may give it up. An old plan's frames count under any later plan that sends the same.
+        for state in self.states.iter_mut() {
             self.edition += u64::from(state.follow_absence(&self.keeping, out));
         }
         self.copy_leading_forms(out);
@@ -175,12 +180,13 @@ impl State {
             since,
             first_since: since,
             has_been_commanded: false,
-            tended: Some(now),
+            tended: Some(now + UNWATCHED),
             unreached: None,
             fine: Vec::new(),
             integrated: now,
             rate: None,
             jumped: now,
+            acted: if spec.kind == StateKind::Kept { now } else { Instant::LONG_AGO },
             is_waiting: false,
             timer: Timer::new(spec),
             columns: spec.columns.iter().map(|column| column.name.clone()).collect(),

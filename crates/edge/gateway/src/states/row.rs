@@ -30,7 +30,7 @@ impl State {
 
     pub(super) fn jump(&mut self, row: &[Number], now: Instant) {
         self.set(row);
-        (self.jumped, self.timer.held_until) = (now, None);
+        (self.jumped, self.acted, self.timer.held_until) = (now, now, None);
     }
 
     pub(super) fn integrate(&mut self, now: Instant) {

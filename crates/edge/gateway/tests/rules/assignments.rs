@@ -285,3 +285,21 @@ fn a_gateway_shows_its_assignment_only_once_no_controller_has_that() {
         assert_eq!(rig.hosts.iter().any(|host| host.showings > 0), is_shown);
     }
 }
+
+#[test]
+fn an_abridged_assignment_is_short_and_counts_only_after_the_one_before() {
+    let plan = |revision| Plan::new(revision, Vec::from_iter((0..200).map(|it| leased(&format!("limit{it}"), 1.5))));
+    let after = |old: u64, new: u64| {
+        let old = plan(old).sealed().open(&crate::host::Seals).unwrap().0;
+        Message::Assignment(Box::new(plan(new).sealed().abridged(&old)), Vec::new(), Vec::new(), Vec::new())
+    };
+    assert!(encode(&after(1, 2)).len() < 250 && encode(&plan(2).message()).len() > 5_000);
+    let mut rig = Rig::new(plan(1));
+    rig.say(0, after(2, 3));
+    assert_eq!((revision(&rig), rig.gateway.counters().forged), (1, 0));
+    rig.say(0, after(1, 2));
+    rig.wait(TICK);
+    rig.hosts.iter_mut().for_each(|host| host.is_reachable = false);
+    rig.restart(rig.disk.clone());
+    assert_eq!(rig.gateway.assignment(), Some(&plan(2).sealed().open(&crate::host::Seals).unwrap().0));
+}

@@ -180,6 +180,52 @@ fn a_plan_that_comes_ahead_of_earlier_rows_lowers_at_once_and_raises_only_when_t
 }
 
 #[test]
+fn no_restart_writes_the_looser_failsafe_of_a_plan_that_has_come_ahead_of_earlier_rows() {
+    let mut rig = Rig::new(Plan::new(1, [leased("limit", 0.0)]));
+    for _ in 0..10 {
+        rig.wait(TICK);
+        rig.answer(0, [set(0.0)]);
+    }
+    let rows = bundle("keeper", 1, 21, booklet(&[("i", 0.0)]));
+    rig.save(|manifest| manifest.bundle = Some(rows.mark()));
+    rig.deploy(scheduled(2));
+    for _ in 0..2 {
+        rig.wait(START);
+        rig.restart(rig.disk.clone());
+        rig.wait(4 * START);
+        assert_eq!(rig.written().into_iter().map(|(kw, _)| kw).reduce(f64::max), Some(0.0));
+    }
+    rig.send_rows(&rows);
+    rig.wait(2 * START);
+    assert_eq!((rig.last().value.to_f64(), rig.last().revision), (1.5, Revision(2)), "these rows bound nothing");
+}
+
+#[test]
+fn an_early_plan_gives_no_command_that_may_rest_on_the_rows_that_it_has_overtaken() {
+    use poletop_plan::{OutputKind, Repeats};
+    let held = |revision| Plan {
+        inputs: scheduled(revision).inputs,
+        ..Plan::new(revision, [crate::host::output("open", OutputKind::Hold(Repeats::IfNotShown))])
+    };
+    let mut rig = Rig::new(held(1));
+    rig.hand("keeper", 1, 20, &[("i", 9.0)]);
+    let command = |rig: &mut Rig, open| {
+        for _ in 0..5 {
+            rig.wait(TICK);
+            rig.answer(0, Answer { shares_rows: true, ..[set(open)].into() });
+        }
+        rig.last().value.to_f64()
+    };
+    assert_eq!([1.0; 2].map(|open| command(&mut rig, open))[1], 1.0);
+    let later = bundle("keeper", 1, 21, booklet(&[("i", 5.0)]));
+    rig.save(|manifest| manifest.bundle = Some(later.mark()));
+    rig.deploy(held(2));
+    assert_eq!(command(&mut rig, 0.0), 1.0);
+    rig.send_rows(&later);
+    assert_eq!(command(&mut rig, 0.0), 0.0);
+}
+
+#[test]
 fn rows_that_no_manifest_names_are_followed_only_if_the_leader_has_none_that_does() {
     use poletop_plan::manifest::{Summary, Version};
     use poletop_protocol::directives::catching_up::{CatchingUp, Rows};

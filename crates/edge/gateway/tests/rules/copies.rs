@@ -6,6 +6,7 @@ use poletop_plan::kept::{SavedState, Series};
 use poletop_plan::{Command, Input, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 
 use poletop_protocol::Message;
+use poletop_protocol::edge::{Down, Header, Note};
 
 use crate::host::{GATEWAY, Plan, device, id, input, leased, output, retiring_the_first_key_of};
 use crate::moves::{handed_over, take_the_device};
@@ -263,6 +264,24 @@ fn no_rule_does_without_an_optional_latch_that_waits_for_the_first_permit() {
     rig.keepers.has_leader = true;
     rig.wait(START);
     assert!(!rig.hosts[0].readings.as_ref().unwrap().lacks_the_living && latch(&rig) == Some(1.0));
+}
+
+#[test]
+fn no_old_plan_does_without_an_optional_latch_that_has_moved_away() {
+    let mut rig = tripped();
+    let channel = rig.hosts[0].note.as_ref().unwrap().channel;
+    rig.deploy(Plan::new(2, [leased("limit", 0.0)]));
+    take_the_device(&mut rig);
+    let call = Note::new(channel, Header::Down(Down { is_call: true, ..Down::default() }), None);
+    for _ in 0..8 {
+        rig.hosts[0].old_plans_readings = None;
+        for _ in 0..10 {
+            rig.say(0, Message::Note(call.clone()));
+            rig.wait(ms(100));
+        }
+    }
+    let frame = rig.hosts[0].old_plans_readings.as_ref().expect("the old plan sends while it is called");
+    assert!(frame.lacks_the_living);
 }
 
 #[test]

@@ -11,7 +11,8 @@ use poletop_plan::permit::{InForce, Permit, PermitRequest, SealedPermits, SentCo
 use poletop_plan::schedule::ScheduleTalk;
 use poletop_plan::{
     Assignments, Contact, DeviceName, Dropped, Input, KeyGeneration, KeyId, Label, Leaf, NodeId, Output, OutputKind,
-    Part, PlanName, Revision, SealedAssignment, Shape, Signatures, SignedRevocation, Slice, Timing,
+    Part, PlanName, ProgramName, Revision, SealedAssignment, Shape, SharesName, Signatures, SignedRevocation, Slice,
+    Timing, TreeName,
 };
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
@@ -45,7 +46,7 @@ pub fn leased(name: &str, failsafe: f64) -> Output {
 pub const SURE: OutputKind = OutputKind::Hold(poletop_plan::Repeats::AfterAGap { memory: 0 });
 
 pub fn output(name: &str, kind: OutputKind) -> Output {
-    Output { device: device(), name: name.into(), kind }
+    Output { device: device(), name: name.into(), kind, awaits_reports: false }
 }
 
 pub fn input(name: &str, columns: &[&str]) -> Input {
@@ -57,6 +58,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         is_optional: false,
         is_timed: false,
         is_scheduled: false,
+        held_for: Default::default(),
         known_as: None,
     }
 }
@@ -116,6 +118,9 @@ pub struct Plan {
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     pub dropped: Vec<Dropped>,
+    pub program: ProgramName,
+    /// The plans of other programs, which stay as they are.
+    pub beside: Vec<Plan>,
     pub revocations: Vec<SignedRevocation>,
     pub drops: Drops,
     /// All of its manifest but the slice.
@@ -136,6 +141,8 @@ impl Plan {
             inputs,
             outputs,
             dropped,
+            program: ProgramName::MAIN,
+            beside: Vec::new(),
             revocations,
             drops,
             saves: no_saves(),
@@ -157,26 +164,52 @@ impl Plan {
         Manifest { slices: vec![Revision(self.revision)], ..self.saves.clone() }.seal(seal_of(self.sealer))
     }
 
-    pub fn sealed(&self) -> SealedAssignment {
+    fn part(&self) -> Option<Arc<Part>> {
         let (revision, (shape, _)) =
             (Revision(self.revision), Shape::of(crate::relay::circuit(&self.inputs, &self.outputs)));
         let (inputs, outputs) = (self.inputs[..].into(), self.outputs[..].into());
-        let leaf = Leaf { name: self.gateway.into(), position: 1, inputs, outputs, shape: 0, constants: [].into() };
+        let leaf = Leaf {
+            name: self.gateway.into(),
+            position: 1,
+            inputs,
+            outputs,
+            shape: 0,
+            constants: [].into(),
+            shares: SharesName(0),
+        };
         let part = Part {
+            program: self.program.clone(),
             plan: PlanName(self.revision),
+            tree: TreeName(self.revision),
             revision,
             timing: self.timing,
             gateways: vec![leaf],
             shapes: vec![shape],
             ..Part::default()
         };
+        (!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part))
+    }
+
+    pub fn sealed(&self) -> SealedAssignment {
+        let revision = Revision(self.revision);
         let (hosts, contacts) =
             self.hosts.iter().map(|name| (id(name), Contact { address: self.address.into(), ..contact(name) })).unzip();
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
         let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
-        let parts = Vec::from_iter((!self.outputs.is_empty() || self.dropped.is_empty()).then(|| Arc::new(part)));
+        let parts = Vec::from_iter(self.beside.iter().chain([self]).filter_map(Plan::part));
         let (dropped, drops) = ([(self.gateway.into(), self.dropped.clone())].into(), self.drops.clone());
-        let slice = Slice { label, parts, dropped, neighbours, keeps, keepers, revocations, drops, contacts };
+        let slice = Slice {
+            label,
+            parts,
+            dropped,
+            merges_claims: !self.program.is_main() || !self.beside.is_empty(),
+            neighbours,
+            keeps,
+            keepers,
+            revocations,
+            drops,
+            contacts,
+        };
         let sealed = slice.seal_with(&[], seal_of(self.sealer)).with_manifest(&self.manifest());
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
     }
@@ -293,13 +326,13 @@ pub struct Host {
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
     /// That of the newest under each plan.
-    pub numbers: BTreeMap<PlanName, u8>,
+    pub numbers: BTreeMap<TreeName, u8>,
     /// Whether the last check-in asked it to pass a request on, even if it were no depot.
     pub must_relay: bool,
     pub readings: Option<Arc<Frame>>,
     pub old_plans_readings: Option<Arc<Frame>>,
     /// The plan of each note that has wanted this host.
-    pub wanted: Vec<PlanName>,
+    pub wanted: Vec<TreeName>,
     pub check_ins: u32,
     pub remit: Option<Remit>,
     pub record: record::Kept,
@@ -406,12 +439,12 @@ impl Host {
                 Event::Message(_, Message::Reply(bytes)) => self.replies.push(bytes),
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|dated| dated.frame).or(self.readings.take());
-                    if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision) {
+                    if note.frame.is_some() && note.channel.tree != TreeName(self.plan.revision) {
                         self.old_plans_readings.clone_from(&self.readings);
                     }
                     let Header::Up(up) = note.header else { panic!("a gateway has no children") };
-                    self.wanted.extend(up.counts_on_us().then_some(note.channel.plan));
-                    self.numbers.insert(note.channel.plan, up.number);
+                    self.wanted.extend(up.counts_on_us().then_some(note.channel.tree));
+                    self.numbers.insert(note.channel.tree, up.number);
                     self.note = Some(note);
                 }
                 _ => {}

@@ -1,15 +1,16 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
-use poletop_plan::{Command, PlanName, Revision, Timing};
+use poletop_plan::{Command, NodeId, Revision, Timing, TreeName};
+use poletop_protocol::Remote;
 use poletop_protocol::edge::{Down, Header, Post};
 use poletop_protocol::message::{Channel, Message, Note};
+use poletop_protocol::order::{LogicalClock, Waypoint};
 use poletop_protocol::timing::TICK;
-use poletop_protocol::{LogicalClock, Remote, Waypoint};
 
 use crate::assignments::after_revoking;
 use crate::dropped::dropping;
-use crate::host::{GATEWAY, HOSTS, Plan, SURE, id, leased, output};
+use crate::host::{GATEWAY, Plan, SURE, leased, output};
 use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
 pub fn limited() -> Rig {
@@ -316,8 +317,8 @@ fn another_host_changes_a_value_at_once_if_it_has_passed_the_answer_of_the_last_
     for (behind, is_taken) in [(0, true), (1_000, false)] {
         let mut rig = changed_by_the_second_host(set(2.9), set(2.91));
         let links = &mut rig.hosts[1].links;
-        let route = Remote { controller: id(HOSTS[1]), boot: links.boot(), number: 0 }.name();
-        let passed = vec![Waypoint::new(route, links.next_number().saturating_sub(behind), None)];
+        let route = Remote { controller: NodeId(1), boot: links.boot(), number: 1 << 8 }.name() as u32;
+        let passed = vec![Waypoint { route, id: links.next_number().saturating_sub(behind) }];
         rig.answer(0, Answer { news: Some(52), age: ms(900), passed, ..[set(1.0)].into() });
         assert_eq!(rig.written().len(), usize::from(is_taken));
     }
@@ -380,7 +381,7 @@ fn a_lifted_cut_is_not_made_again_by_a_new_plan_as_its_lease_ends() {
 fn a_gateway_that_is_called_under_a_plan_which_it_has_yet_to_get_says_so_while_another_serves_it() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
-    let channel = Channel { plan: PlanName(99), ..rig.hosts[0].note.as_ref().unwrap().channel };
+    let channel = Channel { tree: TreeName(99), ..rig.hosts[0].note.as_ref().unwrap().channel };
     let call = Message::Note(Note::new(channel, Header::Down(Down { is_call: true, ..Down::default() }), None));
     rig.say(0, call.clone());
     assert_eq!(rig.hosts[0].lacked.take(), Some(channel));
@@ -415,7 +416,7 @@ fn a_value_that_returns_just_as_a_new_plan_comes_costs_no_failsafe_on_slow_links
     let mut rig = limited();
     let clock = LogicalClock::new(rig.now - 2 * LEASE);
     let answer_slowly = |rig: &mut Rig, value| {
-        rig.answer(0, Answer { age: ms(1_100), made: clock.stamp(rig.now - ms(1_100)), ..[set(value)].into() });
+        rig.answer(0, Answer { age: ms(1_100), made: clock.stamp(LEASE, rig.now - ms(1_100)), ..[set(value)].into() });
     };
     answer_slowly(&mut rig, 9.0);
     answer_slowly(&mut rig, 8.0);

@@ -134,6 +134,18 @@ fn a_holder_that_has_just_started_waits_for_the_last_starts_requests_and_writes_
 }
 
 #[test]
+fn a_stop_has_no_settled_value_replaced_at_a_device_that_left_while_the_gateway_was_down() {
+    let mut rig = limited();
+    rig.hosts.iter_mut().for_each(|host| host.plan = Plan::new(2, []));
+    rig.restart(rig.disk.clone());
+    take_the_device(&mut rig);
+    rig.impose(crate::overrides::at_most(0.0));
+    rig.wait(START);
+    assert_eq!((rig.written(), rig.only_ends_a_lease), (vec![(0.0, Lapse)], true));
+    assert!(rig.allowed.includes(Number::from_f64(1.5)));
+}
+
+#[test]
 fn an_output_that_was_dropped_while_the_gateway_was_down_gets_its_failsafe_unless_its_device_is_anothers() {
     for is_its_own in [true, false] {
         let mut rig = limited();
@@ -439,7 +451,7 @@ fn a_new_kept_state_is_not_reported_as_missing_while_its_permit_may_be_on_its_wa
     let mut rig = Rig::new(Plan::new(1, []));
     rig.keepers.has_leader = false;
     rig.deploy(Plan { revision: 2, ..latch() });
-    let has_reported = |rig: &Rig| rig.hosts[0].note.as_ref().is_some_and(|note| note.channel.plan.0 == 2);
+    let has_reported = |rig: &Rig| rig.hosts[0].note.as_ref().is_some_and(|note| note.channel.tree.0 == 2);
     rig.wait(ms(700));
     assert!(!has_reported(&rig));
     rig.wait(ms(300));

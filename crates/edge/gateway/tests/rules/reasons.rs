@@ -17,7 +17,7 @@ fn ask(rig: &mut Rig, history: Option<(Pace, Cursor)>) -> Report {
     postcard::from_bytes::<(u64, Report)>(&rig.hosts[0].replies.pop().unwrap()).unwrap().1
 }
 
-fn limit(rig: &mut Rig) -> OutputReport {
+pub fn limit(rig: &mut Rig) -> OutputReport {
     ask(rig, None).output("limit", &device().id).unwrap().clone()
 }
 
@@ -30,7 +30,7 @@ fn an_output_in_service_shows_its_claim_and_holds_nothing_back() {
     let mut rig = long_limited_to(4.0);
     rig.answer(1, Answer { age: ms(500), ..[set(3.0)].into() });
     let report = limit(&mut rig);
-    let claim = report.claim.unwrap();
+    let claim = &report.claims[0];
     assert_eq!((claim.value, claim.failsafe), (Some(Number::from_f64(3.0)), Number::from_f64(1.5)));
     assert_eq!((&*claim.host, claim.revision, report.held_back), ("second", Revision(1), None));
     assert!((1_450..1_500).contains(&claim.left_ms), "{claim:?}");

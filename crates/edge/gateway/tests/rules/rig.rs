@@ -7,14 +7,17 @@ use std::time::Duration;
 use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::evidence::Evidence;
+use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{Command, Contact, PlanName, Timing};
+use poletop_plan::{Command, Contact, NodeId, PlanName, Revision, Timing, TreeName};
 use poletop_protocol::edge::{Dated, Down, Header, Post, Rhythm};
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note};
+use poletop_protocol::order::{Digest, Proof, Stamps, Waypoint};
 use poletop_protocol::past::Since;
+use poletop_protocol::plans::Edition;
 use poletop_protocol::timing::{REMEMBERED, TICK};
-use poletop_protocol::{Frame, Stamps, Waypoint};
+use poletop_protocol::{Frame, Remote};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id, seal_of};
 use crate::relay;
@@ -92,6 +95,8 @@ pub struct Rig {
     pub must_not_raise: bool,
     /// Whether it is withheld from one whose timer shows that its value was meant to stay.
     pub only_ends_a_lease: bool,
+    /// What the driver has been told to keep the device within.
+    pub allowed: Allowed,
     pub takes_writes: bool,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
@@ -151,6 +156,7 @@ impl Rig {
             is_driven: false,
             must_not_raise: false,
             only_ends_a_lease: false,
+            allowed: Allowed::ANYTHING,
             takes_writes: true,
             shown: 0,
             due: now,
@@ -294,7 +300,7 @@ impl Rig {
                 }
                 self.writes.push((self.now, write));
             }
-            Action::Met { .. } => {}
+            Action::Bound { allowed, .. } => self.allowed = allowed,
             Action::Contact(contact) => self.contacts.push(contact),
             Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
             Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
@@ -352,9 +358,20 @@ impl Rig {
         let partial = commands.iter().map(|_| is_partial).collect();
         let premature = commands.iter().map(|_| is_premature).collect();
         let since = Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age);
+        // A host's table is for one plan.
+        let plan = revision.unwrap_or(stub.plan.revision);
+        let route =
+            Remote { controller: NodeId(host as u64), boot: stub.links.boot(), number: plan << 8 | route }.name();
+        let at = Waypoint { route: route as u32, id: number };
+        let digest = (missing == 0).then(|| Digest::of_a_place(at));
         let frame = Frame {
             id: number,
+            edition: Edition::of(PlanName(plan), Revision(plan)),
+            shares: None,
+            wanted: [Revision(plan)].into_iter().collect(),
+            others: Vec::new(),
             oldest: self.now,
+            held_ms: 0,
             missing,
             lacks,
             partial,
@@ -364,11 +381,8 @@ impl Rig {
             restarted: None,
             news,
             moves: 0,
-            route,
-            digest: None,
-            passed,
-            stands_for: None,
-            made,
+            made: None,
+            proofs: [Proof { lane: 0, at, passed: passed.into(), is_behind: false, digest, made }].into(),
             lacks_the_living,
             left_for: Default::default(),
             rewired_after: Default::default(),
@@ -380,16 +394,16 @@ impl Rig {
             rows: relay::rows(&commands),
             past: relay::past(&commands, since, held.is_some_and(|held| held < REMEMBERED)),
         };
-        let channel = Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 };
+        let channel = Channel { tree: TreeName(plan), child: 1 };
         // The tree is flat, and its farthest gateway has a standard link.
         let terms = Some(
             Rhythm::at_root(stub.plan.timing, [(ms(50), Duration::ZERO)].into_iter(), None, self.now).terms(self.now),
         );
-        let down = Down { echo: stub.numbers.get(&channel.plan).copied(), is_call: false, terms };
+        let down = Down { echo: stub.numbers.get(&channel.tree).copied(), is_call: false, terms };
         let note = Note::new(
             channel,
             Header::Down(down),
-            Some(Dated { age_ms: age.as_millis() as u16, frame: Arc::new(frame) }),
+            Some(Dated { age_ms: age.as_millis() as u32, frame: Arc::new(frame) }),
         );
         self.say(host, Message::Note(note));
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{Input, PlanName};
+use poletop_plan::{Input, TreeName};
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, TICK};
 
@@ -67,6 +67,20 @@ fn a_sample_ages_from_the_earliest_time_that_it_can_have_been_taken_and_has_held
     assert!(present.since.time(frame.oldest) - frame.oldest >= ms(700), "it would count time before it arrived");
 }
 
+#[test]
+fn a_held_sample_is_dated_now_until_no_whole_lease_fits_and_its_frame_says_when_it_was_measured() {
+    let inputs = vec![Input { held_for: ms(8_000), ..input("power", &["kw"]) }];
+    let mut rig = Rig::new(Plan { inputs, ..Plan::new(1, []) });
+    let held_ms = |rig: &Rig| rig.hosts[0].readings.as_ref().unwrap().held_ms;
+    sample(&mut rig, Duration::ZERO, 4.0);
+    rig.wait(ms(2_000));
+    assert!(is_read_for(&mut rig, ms(5_000)));
+    assert!((6_000..7_050).contains(&held_ms(&rig)), "{}", held_ms(&rig));
+    assert!(is_read_for(&mut rig, ms(1_900)));
+    assert!((7_950..8_050).contains(&held_ms(&rig)), "{}", held_ms(&rig));
+    assert!(!is_read_for(&mut rig, ms(700)));
+}
+
 /// Whether the frame that the first host last had, or any moment of its past since the first reading, lacks the reading.
 fn shows_a_gap(rig: &Rig) -> bool {
     let frame = rig.hosts[0].readings.as_ref().unwrap();
@@ -115,9 +129,9 @@ fn an_input_that_there_was_no_room_for_is_not_missing_from_the_first_frame_that_
     let columns = ["kw".into()].into();
     assert!((0..10_000).any(|n| rig.gateway.sensor(&device(), &format!("other{n}").into(), &columns).is_none()));
     rig.deploy(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(2, []) });
-    assert!(!rig.hosts[0].wanted.contains(&PlanName(2)), "it has sent a frame without the reading");
+    assert!(!rig.hosts[0].wanted.contains(&TreeName(2)), "it has sent a frame without the reading");
     sample(&mut rig, Duration::ZERO, 4.0);
-    assert!(rig.hosts[0].wanted.contains(&PlanName(2)));
+    assert!(rig.hosts[0].wanted.contains(&TreeName(2)));
 }
 
 #[test]

@@ -71,8 +71,10 @@ fn it_keeps_no_value_that_was_computed_while_the_gateway_was_taken_for_dead() {
 }
 
 #[test]
-fn a_new_plan_that_has_never_heard_a_living_gateway_gives_nothing_looser_than_the_failsafe() {
-    for (value, expected) in [(0.5, (0.5, Rule)), (2.0, (1.0, Failsafe)), (11.0, (1.0, Failsafe))] {
+fn a_new_plan_that_has_never_heard_a_living_gateway_gives_nothing_looser_than_the_old_ones_value() {
+    for (value, expected) in
+        [(0.5, (0.5, Rule)), (1.5, (1.5, Rule)), (2.0, (2.0, Rule)), (2.1, (1.0, Failsafe)), (11.0, (1.0, Failsafe))]
+    {
         let mut rig = Rig::new(taking(1, Some(Take::Min), 1.0));
         written(&mut rig, [whole(2.0)]);
         rig.deploy(taking(2, Some(Take::Min), 1.0));
@@ -83,6 +85,19 @@ fn a_new_plan_that_has_never_heard_a_living_gateway_gives_nothing_looser_than_th
         }
         assert_eq!(rig.written(), [expected]);
     }
+}
+
+#[test]
+fn nor_does_that_keep_a_value_which_the_old_plan_computed_without_the_gateway() {
+    let mut rig = Rig::new(taking(1, Some(Take::Min), 1.0));
+    written(&mut rig, [whole(2.0), dead(5.0)]);
+    rig.deploy(taking(2, Some(Take::Min), 1.0));
+    for _ in 0..40 {
+        rig.answer(0, Answer { revision: Some(1), ..dead(5.0) });
+        rig.answer(0, living(5.0));
+        rig.wait(TICK);
+    }
+    assert_eq!(rig.written(), [(1.0, Failsafe)]);
 }
 
 #[test]

@@ -6,13 +6,14 @@
 use std::time::Duration;
 
 use poletop_plan::SiteId;
+use poletop_plan::Timing;
 use poletop_plan::manifest::Summary;
 use serde::{Deserialize, Serialize};
 
 use super::DirectiveTalk;
 use crate::edge::{Post, Queue};
 use crate::link::Links;
-use crate::timing::{LONGEST_LEASE, REPEAT};
+use crate::timing::REPEAT;
 use crate::{Instant, Message};
 
 /// The least and the greatest time between repeats of a question.
@@ -38,7 +39,7 @@ pub enum CatchingUp {
 pub enum Rows {
     Settled,
     /// Frames from over so many milliseconds ago may.
-    SettledFor(u16),
+    SettledFor(u32),
     Spreading,
 }
 
@@ -46,8 +47,8 @@ impl Rows {
     pub fn settled_at(settled: Instant, now: Instant) -> Rows {
         match now - settled {
             _ if now < settled => Rows::Spreading,
-            ago if ago >= LONGEST_LEASE => Rows::Settled,
-            ago => Rows::SettledFor(ago.as_millis() as u16),
+            ago if ago >= *Timing::LEASES.end() => Rows::Settled,
+            ago => Rows::SettledFor(ago.as_millis() as u32),
         }
     }
 

@@ -53,7 +53,17 @@ impl Awaiting {
 
     /// The time that the neighbour has been told, while we are still waiting.
     pub fn ours(&self, held: Instant, now: Instant) -> Option<Instant> {
-        (held < self.ours && now - self.ours < PATIENCE).then_some(self.told)
+        (held < self.ours && self.is_standing(now)).then_some(self.told)
+    }
+
+    /// The latest time that either end has asked for.
+    pub fn latest(&self) -> Instant {
+        self.ours.max(self.theirs)
+    }
+
+    /// Whether our last request still counts.
+    pub fn is_standing(&self, now: Instant) -> bool {
+        now - self.ours < PATIENCE
     }
 
     /// The neighbour is waiting for readings from after this.

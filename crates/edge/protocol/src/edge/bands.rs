@@ -64,7 +64,10 @@ impl Banding {
         let told = self.ours.as_ref().map(|ours| ours.of(rows)).unwrap_or_default();
         let fit = fit(&told, rows, bands);
         if fit != Fit::Good || told.len() < bands.len() {
-            self.ours = Some(Bands::new(rows, bands));
+            let new = Bands::new(rows, bands);
+            let last = self.ours.as_ref().filter(|&last| *last != new);
+            let digests = last.map_or([0; 2], |last| [last.digest, self.acknowledged]);
+            self.ours = Some(new.told_apart_from(digests, rows));
         }
         fit == Fit::Wrong
     }
@@ -165,6 +168,13 @@ impl Bands {
     fn from_bytes(bytes: &[u8]) -> Bands {
         let sum = bytes.iter().fold(0, |sum: u32, &byte| (sum * 6 + u32::from(byte) + 1) % 251);
         Bands { bytes: bytes.into(), digest: sum as u8 + 1 }
+    }
+
+    /// The same bands, with neither of these digests. A neighbour that has others with their digest would never be sent them.
+    fn told_apart_from(self, digests: [u8; 2], rows: &Rows) -> Bands {
+        let padded = |last| [&self.bytes[..], &vec![BUSY; rows.words.len()], &[last]].concat();
+        let mut all = std::iter::once(self.clone()).chain((0..3).map(|last| Bands::from_bytes(&padded(last))));
+        all.find(|bands| !digests.contains(&bands.digest)).expect("each last byte gives another digest")
     }
 
     pub fn digest(&self) -> u8 {
@@ -282,6 +292,25 @@ mod tests {
         let mut rows = Rows::default();
         rows.push([word, 7]);
         (rows, [Band { calm: interval, firm: interval }, Band::busy(7)])
+    }
+
+    #[test]
+    fn new_bands_are_sent_though_the_last_had_their_digest() {
+        let (rows, narrow) = under(1_020_001, 1_050_000);
+        let digest = Bands::new(&rows, &narrow).digest();
+        let mut wider = (2_000_000..).map(|limit| under(1_020_001, limit).1);
+        let wide = wider.find(|wide| Bands::new(&rows, wide).digest() == digest).unwrap();
+        let (mut host, mut gateway) = (Banding::default(), Banding::default());
+        let channel = crate::edge::Channel { tree: poletop_plan::TreeName(1), child: 1 };
+        for bands in [wide, narrow] {
+            let mut note = Note::new(channel, crate::edge::Header::Down(Default::default()), None);
+            host.wish(&rows, &bands);
+            host.write(&mut note);
+            gateway.hear(&note);
+            gateway.write(&mut note);
+            host.hear(&note);
+            assert_eq!(gateway.allowed(&rows), bands);
+        }
     }
 
     #[test]

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use poletop_plan::NodeId;
 
-use crate::timing::{SOONEST, TICK};
-use crate::{Frame, Instant, Remote, Waypoint};
+use crate::order::{Floor, Proof};
+use crate::timing::{LEAST_LIMIT, PATIENCE, SOONEST, TICK};
+use crate::{Frame, Instant, Remote};
 
 /// A frame, and the start of the host that made it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,15 +36,27 @@ pub enum Favour {
     FirstHand,
 }
 
+impl AsRef<Heard> for Heard {
+    fn as_ref(&self) -> &Heard {
+        self
+    }
+}
+
 impl Heard {
     /// Whether `new` should be held in its place. A frame is *late* if it has a reading from before `late`.
     pub fn yields_to(&self, new: &Heard, favour: Favour, late: Instant) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
-        if new.host != self.host && favour != Favour::Unserved && self.is_slow_to_prove() {
-            if new.rank < self.rank && new.has_reached(self) && frame.fullness_beside(held).is_ge() {
+        // Under a long lease a frame is held long after its maker may have died, or have lost a gateway.
+        if new.came - self.came >= PATIENCE {
+            let dating_error = TICK / 2 + (new.came - held.oldest) / 256;
+            let is_no_older = frame.oldest + dating_error >= held.oldest;
+            return if new.is_from_same_start(self) { frame.id > held.id } else { is_no_older };
+        }
+        if new.host != self.host && favour != Favour::Unserved {
+            if new.rank < self.rank && new.follows(self) && frame.fullness_beside(held).is_ge() {
                 return true;
             }
-            if held.oldest >= late && self.is_worth_keeping_to(new) {
+            if held.oldest >= late && self.is_worth_keeping_to(new, favour) {
                 return false;
             }
         }
@@ -77,29 +90,47 @@ impl Heard {
             Ordering::Less if frame.oldest > self.came => Ordering::Equal,
             changes => changes,
         };
-        // Each change of host is a new route, so the best is favoured.
+        // Each change of host needs a proof, so the best is favoured.
         let date = |it: &Heard| it.frame.oldest - TICK / 4 * it.rank as u32;
         frame.fullness_beside(held).then(changes).then(date(new).cmp(&date(self))).is_gt()
-    }
-
-    /// Whether it covers a weak gateway, or lacks several. Its dates then take a second to prove that another frame has no older reading.
-    fn is_slow_to_prove(&self) -> bool {
-        self.frame.descent() > TICK || self.frame.missing.saturating_sub(self.frame.unreached) > 1
     }
 
     /// Whether its host is still sending, and another's `new` frame has nothing that cannot wait for that.
     ///
     /// After each change of host, every level above must prove anew that its cut has no older reading. No value changes until they have.
-    fn is_worth_keeping_to(&self, new: &Heard) -> bool {
+    fn is_worth_keeping_to(&self, new: &Heard, favour: Favour) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
-        let is_much_younger = frame.oldest - held.oldest >= TICK * 3 / 2;
-        let has_more = frame.news > held.news || frame.fullness_beside(held).is_gt();
-        new.came - self.came < SOONEST && !is_much_younger && !has_more
+        // An old frame leaves its leases little time for a lost packet.
+        let is_much_younger =
+            frame.oldest - held.oldest >= if new.came - held.oldest < LEAST_LIMIT { TICK * 3 / 2 } else { TICK / 2 };
+        // In a calm scope nobody else would send it before the next beat.
+        let has_a_move = favour == Favour::AtWork && frame.moves_beside(held).is_gt();
+        new.came - self.came < SOONEST && !is_much_younger && !has_a_move && !new.has_more_than(self)
     }
 
-    fn has_reached(&self, earlier: &Heard) -> bool {
-        let [earlier, own] = [earlier, self].map(|it| Waypoint::of(it.remote(), &it.frame));
-        earlier.is_reached_by(own, &self.frame.passed)
+    /// The time for [`Heard::yields_to`]. Under a long lease a frame is late sooner, if it is much older both than the other and than what is `awaited`.
+    /// Its maker has then yet to give up a gateway that holds some output up.
+    pub fn late_beside(&self, other: &Heard, late: Instant, awaited: Instant) -> Instant {
+        late.max(awaited.min(self.frame.oldest.max(other.frame.oldest)) - PATIENCE)
+    }
+
+    /// Whether it has more news, or more gateways.
+    pub(super) fn has_more_than(&self, held: &Heard) -> bool {
+        self.frame.news > held.frame.news || self.frame.fullness_beside(&held.frame).is_gt()
+    }
+
+    /// Whether it is known to have no older reading, in any lane.
+    pub fn follows(&self, earlier: &Heard) -> bool {
+        let meets = |old: &Proof| {
+            let new = self.frame.proof_of(old.lane);
+            new.is_some_and(|new| Floor::of(old, earlier.came).doubts(new, self.frame.oldest).is_none())
+        };
+        !earlier.frame.proofs.is_empty() && earlier.frame.proofs.iter().all(meets)
+    }
+
+    /// Of a frame on its way up.
+    pub fn proof(&self) -> Proof {
+        self.frame.proofs.first().cloned().unwrap_or_else(|| Proof::of_a_gateway(self.remote(), self.frame.made))
     }
 
     pub fn remote(&self) -> Remote {
@@ -120,6 +151,8 @@ mod tests {
     fn heard(rank: usize, oldest_ms: u64, came_ms: u64, change: impl FnOnce(&mut Frame)) -> Heard {
         let [oldest, came] = [oldest_ms, came_ms].map(|millis| Instant(0) + Duration::from_millis(millis));
         let mut frame = Frame { missing: 2, lacks: 1, ..Frame::empty(1, oldest) };
+        let remote = Remote { controller: NodeId(rank as u64), boot: 1, number: 1 };
+        frame.proofs.push(Proof { digest: None, ..Proof::of_a_gateway(remote, None) });
         change(&mut frame);
         Heard { host: NodeId(rank as u64), rank, boot: 1, frame: Arc::new(frame), came }
     }
@@ -135,6 +168,12 @@ mod tests {
             assert!(yields(heard(1, 0, 900, |it| (it.missing, it.lacks) = (0, 0)), favour));
         }
         assert!(yields(heard(1, 0, 900, |_| {}), Favour::Unserved));
+        let with_a_move = |favour| yields(heard(1, 0, 900, |it| it.moves = 1), favour);
+        assert_eq!([Favour::None, Favour::AtWork].map(with_a_move), [false, true]);
+        assert!(
+            heard(0, 0, 1_000, |_| {}).yields_to(&heard(1, 200, 1_100, |_| {}), Favour::None, Instant::LONG_AGO),
+            "it is old"
+        );
     }
 
     #[test]
@@ -142,6 +181,6 @@ mod tests {
         let held = heard(1, 0, 700, |_| {});
         let yields = |new| held.yields_to(&new, Favour::None, Instant::LONG_AGO);
         assert!(!yields(heard(0, 100, 900, |_| {})));
-        assert!(yields(heard(0, 100, 900, |it| it.passed.push(Waypoint::of(held.remote(), &held.frame)))));
+        assert!(yields(heard(0, 100, 900, |it| it.proofs[0].passed.push(held.proof().at))));
     }
 }

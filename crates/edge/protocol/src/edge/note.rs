@@ -3,18 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, PlanName};
+use poletop_plan::{NodeId, TreeName};
 use serde::{Deserialize, Serialize};
 
 use super::{Bands, Post, Span, Terms};
 use crate::Frame;
 use crate::link::Sender;
-use crate::timing::LONGEST_LEASE;
 
 /// An edge of a scope's tree, named by its lower end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Channel {
-    pub plan: PlanName,
+    pub tree: TreeName,
     pub child: u32,
 }
 
@@ -40,10 +39,8 @@ impl Note {
 
     /// Names travel as their distance from the receiver's first, so that those of its own choices are short. 0 is no name.
     pub(crate) fn shift_names(&mut self, by: u64) {
-        if let Some(Dated { frame, .. }) = self.frame.as_mut().filter(|it| !it.frame.answers.is_empty()) {
-            for name in Arc::make_mut(frame).answers.iter_mut().filter(|name| **name != 0) {
-                *name = name.wrapping_add(by);
-            }
+        if let Some(Dated { frame, .. }) = &mut self.frame {
+            shift_names(frame, by);
         }
     }
 
@@ -53,6 +50,14 @@ impl Note {
 
     pub fn is_up(&self) -> bool {
         matches!(self.header, Header::Up(_))
+    }
+}
+
+fn shift_names(frame: &mut Arc<Frame>, by: u64) {
+    if frame.all().any(|it| !it.answers.is_empty()) {
+        let Frame { answers, others, .. } = Arc::make_mut(frame);
+        answers.iter_mut().filter(|name| **name != 0).for_each(|name| *name = name.wrapping_add(by));
+        others.iter_mut().for_each(|inner| shift_names(&mut inner.frame, by));
     }
 }
 
@@ -108,23 +113,30 @@ pub struct Down {
 }
 
 /// A frame as it travels. Clocks differ, so it has an age in place of a date.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Dated {
-    pub age_ms: u16,
+    pub age_ms: u32,
     pub frame: Arc<Frame>,
 }
 
 impl Dated {
-    /// `None` if it is too old to be of use, or cannot be dated for that node.
-    pub fn new(frame: &Arc<Frame>, to: NodeId, post: &impl Post) -> Option<Dated> {
-        let age = post.age_for(to, frame.oldest).filter(|&age| age < LONGEST_LEASE)?;
-        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u16, frame: frame.clone() })
+    /// `None` if it is too old to be of use under that lease, or cannot be dated for that node.
+    pub fn new(frame: &Arc<Frame>, lease: Duration, to: NodeId, post: &impl Post) -> Option<Dated> {
+        let (age, mut frame) = (post.age_for(to, frame.oldest).filter(|&age| age < lease)?, frame.clone());
+        // A clock may have stood still between the readings of one and those of another.
+        if !frame.others.is_empty() {
+            let others = frame.others.iter().filter_map(|inner| Dated::new(&inner.frame, lease, to, post)).collect();
+            Arc::make_mut(&mut frame).others = others;
+        }
+        Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u32, frame })
     }
 
     /// Dates it on the receiver's clock. The sender's may run a little slow.
     pub fn arrive(self, sender: Sender) -> Arc<Frame> {
         let mut frame = self.frame;
-        Arc::make_mut(&mut frame).oldest = sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001);
+        let Frame { oldest, others, .. } = Arc::make_mut(&mut frame);
+        *oldest = sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001);
+        *others = others.drain(..).map(|inner| Dated { age_ms: 0, frame: inner.arrive(sender) }).collect();
         frame
     }
 }

@@ -6,12 +6,14 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{PlanName, Rows};
+use poletop_plan::{Rows, TreeName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
 use super::{Channel, Dated, Down, Header, Note, Up};
+use crate::order::Proof;
+use crate::plans::{Edition, MOST_PLANS, Revisions};
 use crate::{Frame, Instant};
 
 type Bytes = SmallVec<[u8; 96]>;
@@ -111,18 +113,48 @@ impl Reader<'_> {
     }
 }
 
+fn write_proofs(proofs: &[Proof]) -> Bytes {
+    let mut bytes = Bytes::new();
+    for proof in proofs {
+        let mut writer = Writer::default();
+        writer.always(&proof.at);
+        writer.field(&proof.lane);
+        writer.option(proof.made.as_ref());
+        writer.option(proof.digest.as_ref());
+        writer.list(&proof.passed);
+        writer.flag(proof.is_behind);
+        writer.finish(&mut bytes);
+    }
+    bytes
+}
+
+fn read_proofs(mut bytes: &[u8]) -> Option<SmallVec<[Proof; 1]>> {
+    let mut proofs = SmallVec::new();
+    while !bytes.is_empty() {
+        let mut reader = Reader::new(bytes)?;
+        proofs.push(Proof {
+            at: reader.always()?,
+            lane: reader.field()?,
+            made: reader.option()?,
+            digest: reader.option()?,
+            passed: reader.list()?,
+            is_behind: reader.flag(),
+        });
+        bytes = reader.bytes;
+    }
+    Some(proofs)
+}
+
 fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mut Bytes) {
     let mut writer = Writer::default();
     writer.always(&(age_ms, frame.id));
+    writer.field(&frame.edition);
     writer.field(&frame.news);
     writer.field(&frame.moves.to_le_bytes());
     writer.option(frame.made.as_ref());
     writer.list(&frame.stirs);
     writer.list(&frame.answers);
-    writer.field(&frame.route);
-    writer.option(frame.digest.as_ref());
-    writer.field(&frame.passed);
-    writer.option(frame.stands_for.as_ref());
+    writer.option(Some(&write_proofs(&frame.proofs)[..]).filter(|proofs| !proofs.is_empty()));
     writer.field(&frame.missing);
     writer.field(&frame.lacks);
     writer.field(&frame.descent_ms);
@@ -139,23 +171,30 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
     writer.flag(frame.shares_rows);
     writer.field(&frame.strays);
+    writer.field(&frame.held_ms);
+    writer.option(frame.shares.as_ref());
+    writer.option(Some(&frame.wanted).filter(|wanted| wanted[..] != usually_wanted(frame.edition)[..]));
+    writer.field(&frame.others);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
 
-fn read_frame(bytes: &[u8]) -> Option<Dated> {
+fn usually_wanted(edition: Edition) -> Revisions {
+    Revisions::from_iter((edition != Edition::default()).then_some(edition.revision))
+}
+
+/// There is `room` for so many inside it.
+fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
     let mut reader = Reader::new(bytes)?;
     let (age_ms, id) = reader.always()?;
     let mut frame = Frame {
+        edition: reader.field()?,
         news: reader.field()?,
         moves: u16::from_le_bytes(reader.field()?),
         made: reader.option()?,
         stirs: reader.list()?,
         answers: reader.list()?,
-        route: reader.field()?,
-        digest: reader.option()?,
-        passed: reader.field()?,
-        stands_for: reader.option()?,
+        proofs: read_proofs(&reader.field::<Vec<u8>>()?)?,
         missing: reader.field()?,
         lacks: reader.field()?,
         descent_ms: reader.field()?,
@@ -171,6 +210,12 @@ fn read_frame(bytes: &[u8]) -> Option<Dated> {
     (frame.left_for, frame.rewired_after) = reader.first_of_later()?;
     frame.shares_rows = reader.flag();
     frame.strays = reader.field()?;
+    frame.held_ms = reader.field()?;
+    frame.shares = reader.option()?;
+    frame.wanted = reader.option()?.unwrap_or_else(|| usually_wanted(frame.edition));
+    let others: Vec<Vec<u8>> = reader.field()?;
+    (others.len() <= room && frame.wanted.len() <= MOST_PLANS).then_some(())?;
+    frame.others = others.iter().map(|bytes| read_frame(bytes, 0)).collect::<Option<_>>()?;
     frame.rows = Rows::read(reader.bytes)?;
     Some(Dated { age_ms, frame: Arc::new(frame) })
 }
@@ -217,14 +262,14 @@ fn read_note(bytes: &[u8]) -> Option<Note> {
         false => Header::Down(Down { echo: reader.option()?, is_call: reader.flag(), terms: reader.option()? }),
     };
     Some(Note {
-        channel: Channel { plan: PlanName(0), child: 0 },
+        channel: Channel { tree: TreeName(0), child: 0 },
         header,
         banded: reader.field()?,
         bands: reader.option()?,
         awaits_ms: reader.option()?,
         frame: match reader.skip_later().map(|()| reader.bytes)? {
             [] => None,
-            rest => Some(read_frame(rest)?),
+            rest => Some(read_frame(rest, MOST_PLANS)?),
         },
     })
 }
@@ -279,7 +324,8 @@ impl Serialize for Dated {
 
 impl<'de> Deserialize<'de> for Dated {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Dated, D::Error> {
-        read_frame(Deserialize::deserialize(deserializer)?).ok_or_else(|| de::Error::custom("damaged frame"))
+        read_frame(Deserialize::deserialize(deserializer)?, MOST_PLANS)
+            .ok_or_else(|| de::Error::custom("damaged frame"))
     }
 }
 
@@ -292,6 +338,7 @@ mod tests {
     use crate::Stir;
     use crate::edge::{Bands, Kind, Rhythm};
     use crate::message::encode;
+    use crate::order::{Digest, LogicalClock, Waypoint};
     use crate::past::{Past, Since};
     use crate::timing::TICK;
 
@@ -299,10 +346,10 @@ mod tests {
     fn busy() -> Note {
         let (stirs, mut rows) = (smallvec![Stir { news: 3, moves: 200 }], Rows::of_shape(1));
         rows.push([23_456_789, 1_051_234]);
-        let made = crate::LogicalClock::new(Instant(0)).stamp(Instant(3_600_000_000));
+        let made = LogicalClock::new(Instant(0)).stamp(TICK, Instant(3_600_000_000));
         let frame = Arc::new(Frame { news: 3, made, stirs, rows, ..Frame::empty(16_000, Instant::LONG_AGO) });
         let up = Up { number: 200, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
-        let channel = Channel { plan: PlanName(u64::MAX), child: 150 };
+        let channel = Channel { tree: TreeName(u64::MAX), child: 150 };
         Note { banded: 9, ..Note::new(channel, Header::Up(up), Some(Dated { age_ms: 5, frame })) }
     }
 
@@ -310,9 +357,16 @@ mod tests {
     fn full(header: Header) -> Note {
         let (note, only) = (busy(), |place| (0..8).map(|at| at == place).collect());
         let since = |micros| Some(Since::new(Instant(micros), Instant(0)));
+        let made = |micros| LogicalClock::new(Instant(0)).stamp(TICK, Instant(micros));
+        let at = |route, id| Waypoint { route, id };
         let frame = Frame {
             id: 1,
+            edition: Edition::of(poletop_plan::PlanName(26), poletop_plan::Revision(27)),
+            shares: Some(poletop_plan::SharesName(28)),
+            wanted: [29, 30].map(poletop_plan::Revision).into(),
+            others: note.frame.iter().cloned().collect(),
             oldest: Instant::LONG_AGO,
+            held_ms: 29,
             missing: 3,
             lacks: 13,
             unreached: 4,
@@ -327,11 +381,18 @@ mod tests {
             restarted: since(7_000),
             news: 8,
             moves: 700,
-            route: 9,
-            made: crate::LogicalClock::new(Instant(0)).stamp(Instant(19_000_000)),
-            passed: vec![crate::Waypoint::new(15, 16, None)],
-            digest: crate::Digest::of([].into_iter()),
-            stands_for: Some(crate::Waypoint::new(17, 18, None)),
+            made: made(19_000_000),
+            proofs: smallvec![
+                Proof {
+                    lane: 2,
+                    at: at(17, 18),
+                    passed: smallvec![at(15, 16), at(20, 21)],
+                    is_behind: true,
+                    digest: Some(Digest::of_a_place(at(9, 9))),
+                    made: made(22_000_000),
+                },
+                Proof { lane: 0, at: at(24, 25), passed: smallvec![], is_behind: false, digest: None, made: None },
+            ],
             descent_ms: 10,
             stirs: smallvec![Stir::default(); 2],
             answers: smallvec![11],

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::{DeviceName, ProgramName, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::leaf::Values;
@@ -87,6 +87,39 @@ pub struct Period {
     pub overrides: Vec<OverrideSummary>,
     /// Why outputs were in fail-safe though the rules gave them commands.
     pub held_back: Vec<HeldBackSummary>,
+    /// Each that decided any leased output.
+    pub causes: Vec<CauseSummary>,
+}
+
+/// What has decided the value of a leased output.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    /// The claim of this program has won, with a value that its rules gave.
+    Rules(ProgramName),
+    /// The same, with its fail-safe.
+    Failsafe(ProgramName),
+    /// The override of this name holds it at a bound.
+    Override(Arc<str>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CauseSummary {
+    pub cause: Cause,
+    /// The outputs that it decided at any moment, by their places in [`Page::outputs`], each with whether it did at the end.
+    pub outputs: Vec<(u32, bool)>,
+    /// What was measured while it decided the `limit` of the device that was read. An input is left out if all its samples were
+    /// taken under the cause with which the period ended.
+    pub readings: Vec<Spell>,
+}
+
+/// Some of the samples of one input.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Spell {
+    /// A place in [`Page::inputs`].
+    pub input: u32,
+    pub covered_ms: u32,
+    /// By column.
+    pub means: Values,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,7 +142,8 @@ pub struct OverrideSummary {
 impl Period {
     /// Of this release or an earlier one.
     pub fn decode(bytes: &[u8]) -> Option<Period> {
-        let with_no_reasons = |bytes: &[u8]| postcard::from_bytes(&[bytes, &[0]].concat()).ok();
+        // The last two lists are empty if it lacks them.
+        let with_no_reasons = |bytes: &[u8]| postcard::from_bytes(&[bytes, &[0, 0]].concat()).ok();
         let earlier = || with_no_reasons(bytes).or_else(|| with_no_reasons(&earlier::migrate(bytes)?));
         postcard::from_bytes(bytes).ok().or_else(earlier)
     }

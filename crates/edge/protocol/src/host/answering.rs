@@ -17,7 +17,8 @@ impl Host {
     pub fn offer(&mut self, answers: impl Iterator<Item = Option<Arc<Frame>>>, has_news: bool, now: Instant) {
         let mut is_telling = false;
         let hosts = 1 + self.twins.len();
-        let is_best = now - self.better_twin_heard() > SOONEST;
+        let better_twin_heard = self.better_twin_heard();
+        let is_best = now - better_twin_heard > SOONEST;
         for (at, (place, answer)) in self.places.iter_mut().zip(answers).enumerate() {
             let held = self.table.held(at);
             place.answer = answer;
@@ -33,7 +34,9 @@ impl Host {
                     caller.node == self.me || rank % hosts == self.rank && !self.twins.contains(&caller.node);
                 let news = news.filter(|_| rank == 0 || is_at_work || is_paired);
                 let orphans = (is_an_orphan && is_at_work).then_some(wants);
-                if let Some(answer) = &place.answer {
+                if let Some(answer) = &place.answer
+                    && !caller.is_back_with_a_twin(better_twin_heard, &self.rhythm, now)
+                {
                     caller.offer(answer, news, orphans, &self.rhythm, now);
                 }
                 is_telling |= caller.told_news >= now;
@@ -81,7 +84,7 @@ impl Host {
     pub fn wish(&mut self, place: usize, bands: &[Band], now: Instant) {
         let (Some(held), callers) = (self.table.held(place), self.places[place].callers.clone()) else { return };
         for caller in self.callers[callers.clone()].iter_mut().filter(|caller| caller.takes_our_bands(now)) {
-            caller.wish(&held.frame, bands);
+            caller.wish(&held.frame, bands, &self.rhythm, now);
         }
         self.arm(callers, now);
     }
@@ -98,10 +101,23 @@ impl Host {
         }
         // The same time seems a little later in some notes than in others, and those must be served too.
         let after = after + TICK / 20;
+        if self.rhythm.timing.is_long() {
+            self.hurry(after, now);
+        }
         self.awaits = after;
         for caller in &mut self.callers {
             if let Some(held) = self.table.held(caller.place).filter(|_| caller.has_chosen_us(now)) {
                 caller.await_readings(after, &held.frame);
+            }
+        }
+        self.arm(0..self.callers.len(), now);
+    }
+
+    /// Asks its own gateways for new frames, and gives none up the sooner for that.
+    pub fn renew_gateways(&mut self, now: Instant) {
+        for caller in self.callers.iter_mut().filter(|it| self.places[it.place].is_gateway && it.has_chosen_us(now)) {
+            if let Some(held) = self.table.held(caller.place) {
+                caller.await_readings(now, &held.frame);
             }
         }
         self.arm(0..self.callers.len(), now);
@@ -166,8 +182,8 @@ impl Host {
                 self.note_call(place, now);
             }
         }
-        if let Some(course) = self.course.take_if(|_| has_answered) {
-            self.share_course(course, post);
+        if has_answered && self.marking.is_in_the_answers {
+            self.owe_a_mark(post);
         }
         if now >= self.mirror_due() {
             self.mirror(post);
@@ -203,7 +219,6 @@ fn service<'a>(
 ) -> Service<'a> {
     let Place { answer, due, carrier, is_gateway, .. } = &places[place];
     Service {
-        is_gateway: *is_gateway,
         held: table.held(place),
         hoped_for_until: table.hoped_for_until(place, rhythm).filter(|_| *is_gateway),
         answer: answer.as_ref(),

@@ -17,11 +17,14 @@ use crate::{Frame, Instant};
 
 /// Of an answer on a slow link, if the child has been losing answers, or its last is about to lapse.
 const REPEATS: u8 = 2;
+/// By then two clocks may have drifted out of step by some tens of milliseconds.
+const TERMS_LIFE: Duration = Duration::from_secs(60);
 
 /// A gateway, or one host of a part below.
 pub struct Caller {
     pub node: NodeId,
     pub place: usize,
+    is_gateway: bool,
     channel: Channel,
     pub hop: Duration,
     schedule: Schedule,
@@ -38,10 +41,14 @@ pub struct Caller {
     pub due: Instant,
     /// The number of its last note that asked for an echo, and when that came.
     asked: (u8, Instant),
+    /// Whether that note was an urgent one to a standby, and waited while this node was held up.
+    has_waited: bool,
     /// When it must be sent the answer, whatever that says.
     owed: Instant,
     /// Whether the answer has moved since it was last sent.
     has_moved: bool,
+    /// When one that had moved was last sent.
+    moved: Instant,
     /// When it was last sent a move that it was not waiting for.
     pub told_move: Instant,
     /// How many more times its answer may go unasked.
@@ -69,7 +76,6 @@ pub struct Caller {
 /// What the host has for one child.
 #[derive(Clone, Copy)]
 pub struct Service<'a> {
-    pub is_gateway: bool,
     /// The child's frame in its table.
     pub held: Option<&'a Heard>,
     /// If the child is a gateway that has been given up: until when outputs will put off doing without it.
@@ -116,11 +122,18 @@ impl Timer {
 }
 
 impl Caller {
-    pub fn new(node: NodeId, place: usize, channel: Channel, rhythm: &Rhythm, post: &impl Post) -> Caller {
+    pub fn new(
+        node: NodeId,
+        (place, is_gateway): (usize, bool),
+        channel: Channel,
+        rhythm: &Rhythm,
+        post: &impl Post,
+    ) -> Caller {
         let hop = post.hop(node);
         Caller {
             node,
             place,
+            is_gateway,
             channel,
             hop,
             schedule: rhythm.of_child(hop, Duration::ZERO),
@@ -131,8 +144,10 @@ impl Caller {
             is_out_of_touch: false,
             due: Instant::LONG_AGO,
             asked: (0, Instant::LONG_AGO),
+            has_waited: false,
             owed: Instant::NEVER,
             has_moved: false,
+            moved: Instant::LONG_AGO,
             told_move: Instant::LONG_AGO,
             repeats: 0,
             sent: None,
@@ -169,7 +184,7 @@ impl Caller {
         self.is_first = up.is_chosen;
         self.banding.hear(note);
         self.awaiting.hear(note, sender);
-        (self.heard, self.due) = (now, now + Duration::from(up.due_in) + self.schedule.trip / 4);
+        (self.heard, self.due) = (now, now + up.due_in.under(rhythm.timing) + self.schedule.trip / 4);
         self.chosen_until = if up.counts_on_us() {
             (self.due + self.schedule.patience).min(now + self.schedule.lease)
         } else {
@@ -191,6 +206,7 @@ impl Caller {
                 self.repeats = REPEATS;
             }
         }
+        self.has_waited = up.kind == Kind::Urgent && !up.is_chosen && post.was_held_up_since(sender.sent);
         (self.owed, self.asked) = (self.owed.min(by), (up.number, now));
         self.chosen_until.max(now + rhythm.linger + TICK)
     }
@@ -230,6 +246,14 @@ impl Caller {
         self.is_first && self.has_chosen_us(now)
     }
 
+    /// Whether it asked this standby only in a pause, and a better twin has been heard since. It is then owed just its echo.
+    pub fn is_back_with_a_twin(&self, better_twin_heard: Instant, rhythm: &Rhythm, now: Instant) -> bool {
+        self.has_waited
+            && better_twin_heard >= self.asked.1
+            && !self.has_chosen_us(now)
+            && now < self.listens_until(rhythm)
+    }
+
     /// Until when it is listening for this host's answers.
     pub fn listens_until(&self, rhythm: &Rhythm) -> Instant {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
@@ -265,11 +289,15 @@ impl Caller {
             self.told_news = time;
             return self.owe(time);
         }
+        // In a large scope gateways come and go all the time. Under a long lease that alone is worth no packet.
+        let counts_heads = !(self.is_gateway && rhythm.timing.is_long());
         let has_moved = |sent: &Arc<Frame>| {
-            answer.has_moved_from(sent) || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
+            counts_heads && answer.missing != sent.missing
+                || answer.has_stirred_since(sent)
+                || self.banding.has_left(&sent.rows, &answer.rows, |band| band.calm)
         };
-        let is_fuller =
-            now < self.listens_until(rhythm) && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing);
+        let is_fuller = now < self.listens_until(rhythm)
+            && self.sent.as_ref().is_some_and(|it| answer.missing < it.missing && has_moved(it));
         let is_ours = self.has_chosen_us(now);
         let lacks_a_token = change > Change::None && (is_ours || news.is_some_and(|news| news.is_first));
         let is_a_move = if is_ours {
@@ -283,8 +311,20 @@ impl Caller {
             self.has_moved = true;
             // Its outputs may be about to do without the gateway that is back.
             let is_pressing = is_fuller && now < self.owed.min(self.moves.ready_at()) && self.news.take_spare(now);
-            self.owe(if is_pressing { now } else { self.moves.ready_at() });
+            let as_news = if change == Change::News { self.news.ready_at() } else { Instant::NEVER };
+            // The other gateways that see the same event have yet to be heard.
+            let as_the_first = if rhythm.has_rested(now, self.moved) { now + rhythm.linger } else { Instant::NEVER };
+            let may_wait = self.sent.as_ref().is_some_and(|sent| answer.differs_only_in_values(sent));
+            let paced =
+                if may_wait { self.wave(rhythm, now).min(as_news).min(as_the_first) } else { Instant::LONG_AGO };
+            self.owe(if is_pressing { now } else { self.moves.ready_at().max(paced) });
         }
+    }
+
+    /// No move goes sooner.
+    fn wave(&self, rhythm: &Rhythm, now: Instant) -> Instant {
+        let is_paced = self.is_gateway && self.sent.is_some() && rhythm.step().is_some();
+        if is_paced { rhythm.echo_from(now, self.sent_at) } else { Instant::LONG_AGO }
     }
 
     /// What an answer is to this child.
@@ -305,9 +345,9 @@ impl Caller {
     }
 
     /// Puts these bands on its frame, and has it told if it must know.
-    pub fn wish(&mut self, frame: &Frame, bands: &[Band]) {
+    pub fn wish(&mut self, frame: &Frame, bands: &[Band], rhythm: &Rhythm, now: Instant) {
         if self.banding.wish(&frame.rows, bands) {
-            self.owe(self.sent_at + PACE);
+            self.owe(self.wave(rhythm, now).max(self.sent_at + PACE));
         }
     }
 
@@ -326,9 +366,13 @@ impl Caller {
         let affordable = self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
         let (from, until) = match timer {
             Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
+            Timer::Renewal if self.is_back_with_a_twin(service.better_twin_heard, service.rhythm, now) => return None,
             Timer::Renewal => {
                 let sent = self.sent.as_ref()?;
-                let waits_from = if self.owed < Instant::NEVER { Duration::ZERO } else { self.schedule.renewal };
+                // An echo before the end of a wave would have only some of its moves, and another would have to follow.
+                let is_paced = self.is_gateway && service.rhythm.step().is_some();
+                let is_waiting = self.owed < Instant::NEVER && !is_paced;
+                let waits_from = if is_waiting { Duration::ZERO } else { self.schedule.renewal };
                 let age = self.schedule.worth_from(answer?.oldest - sent.oldest)?.max(waits_from);
                 let (gap, until) =
                     if self.schedule.is_full() { (2 * TICK, self.chosen_until) } else { (TICK / 4, listens_until) };
@@ -414,7 +458,7 @@ impl Caller {
     /// Sends a note, if one is due. The part has this many `hosts`. Says whether an answer went.
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
-        (self.schedule.queue, self.schedule.lag) = post.congestion(service.is_gateway.then_some(Peers::Gateways));
+        (self.schedule.queue, self.schedule.lag) = post.congestion(self.is_gateway.then_some(Peers::Gateways));
         if self.next_timer(service, now) > now {
             return false;
         }
@@ -432,7 +476,9 @@ impl Caller {
         let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < self.schedule.lease);
         if let Some(answer) = answer {
             self.moves.take(now);
-            self.has_moved = false;
+            if std::mem::take(&mut self.has_moved) {
+                self.moved = now;
+            }
             if self.is_alarmed(now) && self.sent.as_ref().is_some_and(|sent| answer.oldest - sent.oldest >= PACE) {
                 self.repeats = REPEATS;
             }
@@ -442,14 +488,14 @@ impl Caller {
             self.plan_repeat(now);
         }
         // A host with nothing to give echoes nothing, so that its children turn to its twins.
-        let frame = answer.and_then(|answer| Dated::new(answer, self.node, post));
+        let frame = answer.and_then(|answer| Dated::new(answer, self.schedule.lease, self.node, post));
         let has_frame = frame.is_some();
         if !has_frame && !is_call && !is_reminder {
             return false;
         }
         let echo = (has_frame && now - self.asked.1 < PATIENCE).then_some(self.asked.0);
-        let are_terms_due =
-            now - self.told_terms >= PATIENCE / 2 || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
+        let are_terms_due = now - self.told_terms >= self.schedule.lease.min(TERMS_LIFE) / 2
+            || self.told_beat.abs_diff(service.rhythm.beat) > TICK / 2;
         let terms = (echo.is_some() && are_terms_due).then(|| service.rhythm.terms(now));
         if terms.is_some() {
             (self.told_terms, self.told_beat) = (now, service.rhythm.beat);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_plan::{NodeId, Revision};
 
 use super::caller::Caller;
+use super::table::Arrival;
 use super::{Host, Life, Post};
 use crate::edge::{Favour, Header, Heard, Kind, Note, Stranger};
 use crate::link::Sender;
@@ -120,13 +121,14 @@ impl Host {
         if let Some(choices) = &mut self.choices {
             choices.note_frame(place, &heard, self.rhythm.timing.lease());
         }
-        let late = now - self.rhythm.of_child(*hop, Duration::ZERO).late;
+        let late = self.rhythm.of_child(*hop, Duration::ZERO).late;
         if now - heard.frame.oldest >= self.greatest_age(place) {
             return false;
         }
         self.expire(now);
         self.table.wait_if_empty(now);
-        let is_kept = self.table.merge(place, heard, carrier, favour, late);
+        let is_kept =
+            self.table.merge(place, Arrival { heard, carrier, favour, late, awaited: self.awaits }, &self.rhythm, now);
         if is_kept {
             self.places[place].life = Life::NONE;
         }

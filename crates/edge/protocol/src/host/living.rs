@@ -55,7 +55,7 @@ impl Host {
         if now - self.last_call >= PATIENCE && self.table.gist(now).missing == 0 || now - gateway.sent >= SLOWEST_NOTE {
             return;
         }
-        let Some(place) = self.callers.iter().find(|it| it.node == gateway.id).map(|it| it.place) else { return };
+        let Some(place) = self.place_of(gateway.id) else { return };
         match self.table.held(place) {
             Some(_) if self.places[place].called < now => self.places[place].had_no_frame = now,
             None if is_urgent => self.hear_sign_of_life(place, gateway, now),
@@ -63,8 +63,12 @@ impl Host {
         }
     }
 
+    pub fn place_of(&self, gateway: NodeId) -> Option<usize> {
+        self.callers.iter().find(|it| it.node == gateway).map(|it| it.place)
+    }
+
     /// This gateway has sent something, but no frame of this plan.
-    pub(super) fn hear_sign_of_life(&mut self, place: usize, gateway: Sender, now: Instant) {
+    pub fn hear_sign_of_life(&mut self, place: usize, gateway: Sender, now: Instant) {
         if now - gateway.sent < SLOWEST_NOTE {
             let is_done_without = self.table.is_done_without(place, self.lease(), now);
             self.change_life(place, now, |life| life.note_sign(is_done_without, now));
@@ -104,6 +108,11 @@ impl Host {
         let places = std::mem::take(&mut self.outbox.living).into_iter();
         let with_time = places.map(|place| (place, Frame::timing(self.places[place as usize].life.until - now)));
         with_time.filter(|&(_, for_ms)| for_ms > 0).collect()
+    }
+
+    /// The owner has something new to make of the same frames.
+    pub fn count_a_move(&mut self) {
+        self.table.count_move();
     }
 
     /// It looks at every child.

@@ -9,9 +9,10 @@ use serde::{Deserialize, Serialize};
 use super::MirroredBands;
 use super::table::Table;
 use crate::edge::{Channel, Dated, Heard, Span, Terms};
+use crate::order::Mark;
 use crate::past::{Picks, Since};
 use crate::timing::TICK;
-use crate::{Course, Frame, Instant};
+use crate::{Frame, Instant};
 
 /// More of one child's frames, and of all its twins' choices, than a host gets while an answer is on its way.
 const FRAMES_KEPT: usize = 16;
@@ -38,8 +39,7 @@ pub struct Mirror {
     pub unheard: Vec<u32>,
     /// The places of those that it hears, though it has no frame of theirs, each with the milliseconds for which it counts as alive.
     pub living: Vec<(u32, u16)>,
-    /// Those of the last frames that the sender has sent up and down.
-    pub courses: Vec<Course>,
+    pub mark: Option<Mark>,
 }
 
 impl Mirror {
@@ -55,17 +55,19 @@ impl Mirror {
             terms: None,
             unheard: Vec::new(),
             living: Vec::new(),
-            courses: Vec::new(),
+            mark: None,
         }
     }
 
     /// In words, of each frame and then of the rest.
     pub fn sizes(&self) -> impl Iterator<Item = usize> {
         let frames = self.frames.iter().map(|it| &it.frame).chain(self.answer.iter().map(|it| &it.frame));
-        frames
-            .map(|it| it.frame.size())
-            .chain(self.courses.iter().map(|it| it.sources.len() + it.passed.len() + it.floors.len()))
-            .chain([self.choice.as_ref().map_or(0, Choice::size).max(self.unheard.len()).max(self.living.len())])
+        frames.map(|it| it.frame.size()).chain(self.mark.as_ref().map(Mark::size)).chain([self
+            .choice
+            .as_ref()
+            .map_or(0, Choice::size)
+            .max(self.unheard.len())
+            .max(self.living.len())])
     }
 
     /// Of all its bands, unpacked.

@@ -9,6 +9,7 @@ mod caller;
 mod earliest;
 mod hearing;
 mod living;
+mod marking;
 mod mirror;
 mod mirroring;
 mod table;
@@ -17,7 +18,6 @@ mod tests;
 mod waiting;
 mod wants;
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,7 @@ use std::time::Duration;
 use caller::Caller;
 use earliest::Earliest;
 use living::Life;
+use marking::Marking;
 pub use mirror::{Choice, Lineup, Mirror, Mirrored, Relayed};
 use mirror::{Choices, Outbox};
 use poletop_plan::{Lane, NodeId, Timing};
@@ -35,11 +36,15 @@ use wants::Wants;
 
 use crate::budget::Budget;
 use crate::edge::{Channel, Heard, Rhythm};
+use crate::order::Route;
 use crate::timing::TICK;
-use crate::{Course, Frame, Instant};
+use crate::trace::mix;
+use crate::{Frame, Instant};
 
 /// What a host needs of its node.
 pub trait Post: crate::edge::Post {
+    /// Names this start of the node.
+    fn boot(&self) -> u64;
     fn mirror(&mut self, to: NodeId, mirror: Mirror);
 }
 
@@ -112,12 +117,7 @@ pub struct Host {
     choices: Option<Choices>,
     /// Its own that the twins have yet to be told of.
     choice: Option<Choice>,
-    /// That of the answers on offer, until one is sent.
-    course: Option<Course>,
-    /// Those that the twins have yet to be told of twice, and whether they have been once.
-    courses: Vec<(Course, bool)>,
-    /// Theirs, newest first, and when each came.
-    twins_courses: VecDeque<(Instant, Arc<Course>)>,
+    marking: Marking,
     /// The parent's last answer, if a twin could use it, and whether that has yet to be mirrored.
     answer: Option<Heard>,
     owes_answer: bool,
@@ -148,6 +148,8 @@ pub struct Host {
     awaited: Instant,
     /// Its children have been asked for readings from after this.
     awaits: Instant,
+    /// Under a long lease: the first such time of a run that some child has not met.
+    awaits_since: Instant,
 }
 
 impl Host {
@@ -172,6 +174,8 @@ impl Host {
             sent_news: Instant::LONG_AGO,
             called: Instant::NEVER,
         };
+        let name = [family.me.0, post.boot(), family.part.tree.0, family.part.child.into(), now.0.cast_unsigned()];
+        let route = Route::new(name.into_iter().fold(0, mix) as u32, count, family.timing.lease());
         let mut host = Host {
             me: family.me,
             part: family.part,
@@ -179,7 +183,7 @@ impl Host {
             twins_heard: Vec::new(),
             rank: family.rank,
             rhythm,
-            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, now),
+            table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, route, now),
             places: family.children.iter().map(place).collect(),
             callers: Vec::new(),
             timers: Earliest::new(0),
@@ -188,9 +192,7 @@ impl Host {
             mirrors: Budget::FULL,
             choices: (family.depth > 0).then(|| Choices::new(count)),
             choice: None,
-            course: None,
-            courses: Vec::new(),
-            twins_courses: VecDeque::new(),
+            marking: Marking::NONE,
             answer: None,
             owes_answer: false,
             twins_answer: None,
@@ -208,6 +210,7 @@ impl Host {
             called_until: Instant::LONG_AGO,
             awaited: Instant::LONG_AGO,
             awaits: Instant::LONG_AGO,
+            awaits_since: Instant::LONG_AGO,
         };
         host.set_hosts(family, post);
         // A gateway sends by itself as soon as it has the plan, and none could be given up the sooner for an earlier call.
@@ -239,7 +242,8 @@ impl Host {
             let (first, channel) = (self.callers.len(), Channel { child: child.position, ..self.part });
             for &node in &child.hosts {
                 let kept = before[place.callers.clone()].iter_mut().find_map(|it| it.take_if(|it| it.node == node));
-                self.callers.push(kept.unwrap_or_else(|| Caller::new(node, at, channel, &self.rhythm, post)));
+                let new = || Caller::new(node, (at, child.is_gateway), channel, &self.rhythm, post);
+                self.callers.push(kept.unwrap_or_else(new));
             }
             place.callers = first..self.callers.len();
         }
@@ -257,7 +261,8 @@ impl Host {
     /// Drops all that a revoked node has made or carried, and every answer, since that may rest on it.
     pub fn forget(&mut self, revoked: NodeId, now: Instant) {
         self.table.forget(revoked, now);
-        self.twins_courses.clear();
+        self.table.start_a_new_route(now);
+        self.marking = Marking::NONE;
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
         (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::unknown(self.lease()));
         self.places.iter_mut().for_each(|place| place.wants = Wants::unknown(self.rhythm.timing.lease()));

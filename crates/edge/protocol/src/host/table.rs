@@ -5,8 +5,9 @@ use std::time::Duration;
 use poletop_plan::{Lane, NodeId};
 
 use super::earliest::Earliest;
-use crate::edge::{Favour, Heard, Rhythm};
-use crate::timing::{LEAST_LIMIT, REPEAT};
+use crate::edge::{Favour, Heard, Rhythm, Unproved};
+use crate::order::{Proof, Route};
+use crate::timing::{LEAST_LIMIT, PATIENCE, REPEAT};
 use crate::{Frame, Instant, Stir};
 
 /// What can be told of a table without computing anything from it.
@@ -35,6 +36,11 @@ pub struct Table {
     reviews: Earliest,
     /// How many children are *awaited*: it has no frame of theirs, and cannot yet say that they are missing.
     awaited: usize,
+    pub route: Route,
+    /// When each frame that has been put off is to be taken.
+    unproved: Earliest,
+    /// When a frame last had other rows than the one before.
+    changed: Instant,
 }
 
 struct Row {
@@ -46,11 +52,38 @@ struct Row {
     awaited_since: Option<Instant>,
     /// The last frame that was given up, or replaced by another start's, and when.
     departed: Option<(Heard, Instant)>,
+    unproved: Unproved<Arrival>,
+}
+
+/// A frame that has just come.
+pub struct Arrival {
+    pub heard: Heard,
+    /// The twin that it came from, if any.
+    pub carrier: Option<NodeId>,
+    pub favour: Favour,
+    /// A frame of its child is late at this age.
+    pub late: Duration,
+    /// The children have been asked for readings from after this.
+    pub awaited: Instant,
 }
 
 impl Row {
     fn missing(&self) -> u32 {
         self.held.as_ref().map_or(self.gateways, |held| held.frame.missing.min(self.gateways))
+    }
+}
+
+impl AsRef<Heard> for Arrival {
+    fn as_ref(&self) -> &Heard {
+        &self.heard
+    }
+}
+
+impl Arrival {
+    fn beats(&self, held: &Heard, carrier: Option<NodeId>, now: Instant) -> bool {
+        let late = held.late_beside(&self.heard, now - self.late, self.awaited);
+        let beats = |favour| held.yields_to(&self.heard, favour, late);
+        beats(self.favour) || carrier.is_some() && self.carrier.is_none() && beats(Favour::FirstHand)
     }
 }
 
@@ -62,13 +95,21 @@ fn stirred(old: &Frame, new: &Frame, is_counted: impl Fn(usize) -> bool) -> Stir
 
 impl Table {
     /// Each child begins as awaited.
-    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, now: Instant) -> Table {
-        let row = |gateways| Row { gateways, held: None, carrier: None, awaited_since: None, departed: None };
+    pub fn new(gateways: impl Iterator<Item = u32>, lane: Lane, route: Route, now: Instant) -> Table {
+        let row = |gateways| Row {
+            gateways,
+            held: None,
+            carrier: None,
+            awaited_since: None,
+            departed: None,
+            unproved: Unproved::NONE,
+        };
         let rows = Vec::from_iter(gateways.map(row));
         let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
         let (above, here) = (Stir::default(), Stir::default());
-        let (oldest, reviews) = (Earliest::new(rows.len()), Earliest::new(rows.len()));
-        let mut table = Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here };
+        let [oldest, reviews, unproved] = [rows.len(); 3].map(Earliest::new);
+        let mut table =
+            Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here, route, unproved, changed: now };
         table.wait_if_empty(now);
         table
     }
@@ -123,7 +164,7 @@ impl Table {
     }
 
     pub fn next_review(&self) -> Instant {
-        self.reviews.time()
+        self.reviews.time().min(self.unproved.time())
     }
 
     pub fn due_for_review(&self, now: Instant) -> Option<usize> {
@@ -182,15 +223,47 @@ impl Table {
         }
     }
 
-    /// Says whether the frame was kept. A frame is late if it has a reading from before `late`.
-    pub fn merge(&mut self, place: usize, new: Heard, carrier: Option<NodeId>, favour: Favour, late: Instant) -> bool {
-        let (row, own) = (&mut self.rows[place], usize::from(self.lane));
+    /// Says whether the frame was kept. One of another start that does not meet the child's floor is put off.
+    pub fn merge(&mut self, place: usize, new: Arrival, rhythm: &Rhythm, now: Instant) -> bool {
+        let row = &mut self.rows[place];
         if let Some(held) = &row.held {
-            let (old, frame) = (&*held.frame, &*new.frame);
-            let is_first_hand = row.carrier.is_some() && carrier.is_none();
-            if !(held.yields_to(&new, favour, late) || is_first_hand && held.yields_to(&new, Favour::FirstHand, late)) {
+            if !new.beats(held, row.carrier, now) {
                 return false;
             }
+            // Where no value has changed for so long, dates alone will prove the next change.
+            let is_still = now - self.changed >= PATIENCE && new.heard.frame.rows == held.frame.rows;
+            let may_wait = !new.heard.is_from_same_start(held) && !self.route.is_behind(place) && !is_still;
+            if may_wait && !self.route.admits(place, &new.heard.proof(), new.heard.frame.oldest) {
+                let favour = new.favour;
+                row.unproved.put_off(new, favour, held, rhythm);
+                self.unproved.set(place, row.unproved.due());
+                return false;
+            }
+        }
+        self.take(place, new, rhythm, now);
+        true
+    }
+
+    /// Takes each frame that has been put off for long enough.
+    pub fn take_what_was_put_off(&mut self, rhythm: &Rhythm, now: Instant) {
+        while let Some(place) = self.unproved.by(now) {
+            let Row { held, carrier, unproved, .. } = &mut self.rows[place];
+            self.unproved.set(place, Instant::NEVER);
+            if let Some(new) =
+                unproved.take_if_due(now).filter(|it| held.iter().all(|held| it.beats(held, *carrier, now)))
+            {
+                self.take(place, new, rhythm, now);
+            }
+        }
+    }
+
+    fn take(&mut self, place: usize, Arrival { heard: new, carrier, .. }: Arrival, rhythm: &Rhythm, now: Instant) {
+        let (row, own) = (&mut self.rows[place], usize::from(self.lane));
+        row.unproved.weigh_against(&new, rhythm, |it| it.beats(&new, carrier, now));
+        self.unproved.set(place, row.unproved.due());
+        if let Some(held) = &row.held {
+            let (old, frame) = (&*held.frame, &*new.frame);
+            self.changed = if old.rows == frame.rows { self.changed } else { now };
             if !new.is_from_same_start(held) {
                 row.departed = Some((held.clone(), new.came));
             }
@@ -201,15 +274,27 @@ impl Table {
         }
         self.stop_waiting(place);
         self.review_at(place, new.frame.oldest + LEAST_LIMIT);
+        self.route.hold(place, new.proof(), new.frame.oldest, now);
         self.put(place, Some(new), carrier);
-        true
+    }
+
+    pub fn proof(&mut self, now: Instant) -> Proof {
+        self.route.proof(self.lane, now)
+    }
+
+    /// Its floors may rest on lies.
+    pub fn start_a_new_route(&mut self, now: Instant) {
+        self.route = self.route.successor();
+        for (place, held) in self.rows.iter().enumerate().filter_map(|(place, row)| Some((place, row.held.as_ref()?))) {
+            self.route.hold(place, held.proof(), held.frame.oldest, now);
+        }
     }
 
     /// Drops each frame that this node made or carried. To count those children as missing at once would send the rest of
     /// the scope to its fail-safe, so they are waited for as at a start.
     pub fn forget(&mut self, node: NodeId, now: Instant) {
         for place in 0..self.rows.len() {
-            self.rows[place].departed = None;
+            (self.rows[place].departed, self.rows[place].unproved) = (None, Unproved::NONE);
             if self.rows[place].carrier == Some(node) || self.held(place).is_some_and(|held| held.host == node) {
                 self.wait_for(place, now);
             }
@@ -219,6 +304,7 @@ impl Table {
     fn wait_for(&mut self, place: usize, since: Instant) {
         self.awaited += usize::from(self.rows[place].awaited_since.replace(since).is_none());
         self.review_at(place, since + LEAST_LIMIT);
+        self.route.release(place);
         self.put(place, None, None);
     }
 

@@ -1,6 +1,6 @@
 //! One host of an aggregator with two gateways, and a twin whose key may be stolen.
 
-use poletop_plan::{Band, Interval, PlanName};
+use poletop_plan::{Band, Interval, TreeName};
 
 use super::*;
 use crate::Remote;
@@ -10,7 +10,7 @@ use crate::timing::TICK;
 
 const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const TWINS: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
-const PART: Channel = Channel { plan: PlanName(1), child: 9 };
+const PART: Channel = Channel { tree: TreeName(1), child: 9 };
 
 struct Outside {
     now: Instant,
@@ -42,6 +42,10 @@ impl crate::edge::Post for Outside {
 }
 
 impl Post for Outside {
+    fn boot(&self) -> u64 {
+        1
+    }
+
     fn mirror(&mut self, to: NodeId, mirror: Mirror) {
         self.mirrors.push((to, mirror));
     }
@@ -123,6 +127,27 @@ fn a_direct_frame_goes_to_every_twin_and_a_mirrored_one_to_none() {
     rig.wait(TICK * 2);
     assert!(TWINS.iter().all(|twin| rig.out.mirrors.iter().any(|(to, _)| to == twin)));
     assert!(rig.out.mirrors.iter().flat_map(|(_, mirror)| &mirror.frames).all(|frame| frame.place == 0));
+}
+
+#[test]
+fn a_twin_that_has_only_followed_a_host_has_passed_it_unless_a_mirror_was_lost() {
+    for is_lost in [false, true] {
+        let (mut first, mut twin) = (Rig::new(), Rig::new());
+        twin.hear_from(TWINS[0], 1, 4).unwrap();
+        for place in [1, 0] {
+            first.hear(place, 5);
+            first.host.proof(first.out.now);
+            first.wait(TICK * 2);
+            let mirrors = std::mem::take(&mut first.out.mirrors).into_iter().filter(|(to, _)| *to == TWINS[0]);
+            twin.out.now = first.out.now;
+            for (_, mirror) in mirrors.filter(|_| !(is_lost && place == 1)) {
+                assert!(mirror.mark.as_ref().is_some_and(|mark| !mark.is_listed()));
+                twin.host.hear_mirror(twin.sender(TWINS[0]), mirror, twin.out.now).unwrap();
+            }
+        }
+        let last = first.host.proof(first.out.now).at;
+        assert_eq!(twin.host.proof(twin.out.now).passed.contains(&last), !is_lost);
+    }
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::{Gist, Host, Place, Post};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, TICK};
+use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, RESERVE, TICK};
 
 /// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
 pub(super) const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
@@ -38,7 +38,7 @@ impl Host {
     }
 
     /// A note of this child has come, or a twin has mirrored a new frame of it.
-    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, age_ms: Option<u16>, now: Instant) {
+    pub(super) fn hear_of(&mut self, place: usize, sender: Sender, age_ms: Option<u32>, now: Instant) {
         let (place, transit) = (&mut self.places[place], now - sender.sent);
         match age_ms.map(|millis| transit + Duration::from_millis(millis.into())) {
             _ if transit >= SLOWEST_NOTE => {}
@@ -71,6 +71,18 @@ impl Host {
         if !self.table.has_given_up(place) {
             self.outbox.due = self.outbox.due.min(now + TICK / 2);
             self.review(place, now);
+        }
+    }
+
+    /// Readings from after this have been asked for, and the next beat may be far off. Each child's frame is then due.
+    pub(super) fn hurry(&mut self, after: Instant, now: Instant) {
+        if self.table.gist(now).oldest >= self.awaits_since || after - self.awaits > 2 * PATIENCE {
+            self.awaits_since = after;
+        }
+        for (place, held) in self.places.iter_mut().zip(self.table.frames()) {
+            if let Some(held) = held.filter(|held| held.frame.oldest < after) {
+                place.due = place.due.min(after.max(now) + 2 * TICK + held.frame.descent() * 2);
+            }
         }
     }
 
@@ -112,11 +124,28 @@ impl Host {
 
     /// From when the child is missing, unless it is heard of first.
     fn missing_from(&self, place: usize) -> Instant {
-        let oldest = self.table.held(place).map(|held| held.frame.oldest);
-        let too_old = oldest.or(self.table.awaited_since(place)).unwrap_or(Instant::LONG_AGO) + self.rhythm.limit;
+        let too_old = match self.table.held(place) {
+            // Some output has asked again and again for younger readings, and cannot move until it has them.
+            Some(held) if held.frame.oldest < self.awaits_since && self.awaits - self.awaits_since >= LEAST_LIMIT => {
+                self.awaits.min(held.frame.oldest + self.rhythm.limit)
+            }
+            Some(held) => held.frame.oldest + self.rhythm.limit,
+            None => self.table.awaited_since(place).unwrap_or(Instant::LONG_AGO) + self.rhythm.first_wait(),
+        };
         let silent_from = self.silent_from(place).max(too_old);
         // It may have just started, or another of its hosts may be taking over. But it may never have a frame to give.
-        (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE)
+        let missing_from = (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE);
+        missing_from.min(self.too_far_from(place))
+    }
+
+    /// A gateway whose round trip is too long for any lease keeps one note in flight, so its next frame may be a whole lease off.
+    /// It is not waited for once the others have only their reserve left, unless the delay is a queue that they share.
+    fn too_far_from(&self, place: usize) -> Instant {
+        let Place { ref callers, is_gateway, .. } = self.places[place];
+        let is_too_far = |it: &Caller| it.hop >= 2 * SLOWEST_NOTE && it.delay_of_calls().is_zero();
+        let held =
+            self.table.held(place).filter(|_| is_gateway && self.callers[callers.clone()].iter().any(is_too_far));
+        held.map_or(Instant::NEVER, |held| held.frame.oldest + self.lease() - RESERVE)
     }
 
     fn review(&mut self, place: usize, now: Instant) {
@@ -126,6 +155,7 @@ impl Host {
 
     /// Gives up each child that is missing, and drops each frame that is older than a lease.
     pub fn expire(&mut self, now: Instant) {
+        self.table.take_what_was_put_off(&self.rhythm, now);
         while let Some(place) = self.table.due_for_review(now) {
             if now >= self.missing_from(place) {
                 self.table.give_up(place, now);

@@ -9,15 +9,33 @@ use poletop_plan::NodeId;
 
 use super::Links;
 use crate::Instant;
-use crate::timing::{LONGEST_LEASE, TICK};
+use crate::timing::{PATIENCE, TICK};
 
 const MOST_LEAPERS: usize = 8;
 
 impl Links {
+    /// From now on, frames may be as old as this.
+    pub fn date_frames_for(&mut self, lease: Duration) {
+        self.lease = self.lease.max(lease);
+    }
+
+    /// The age to give a peer for something from `then`. `None` if our clock may have lost time that nobody can show.
+    pub(super) fn age_at(&self, peer: NodeId, then: Instant) -> Option<Duration> {
+        let (clock, now) = (&self.connection(peer)?.clock, self.now);
+        clock.age(then, now).or_else(|| {
+            // A younger frame would soon replace it, if it were not for a long lease.
+            let met = Some(clock.known_from()).filter(|_| (PATIENCE..self.lease).contains(&(now - then)))?;
+            let others = self.peers.values().filter_map(|peer| peer.connection.as_deref());
+            let witnesses = others.filter(|it| it.dated >= met && !it.clock.is_ours(now));
+            let before = witnesses.filter_map(|it| it.clock.rise_since(then, now)).take(2).max()?;
+            Some(now - then + before + clock.rise_seen_since(met, now))
+        })
+    }
+
     /// Whether it has lately leapt ahead. A small leap counts only if it came with a date in our future, since links often become a little quicker.
     fn has_leapt(&self, peer: NodeId) -> bool {
-        let was_wrong = self.connection(peer).is_some_and(|it| self.now - it.clock.was_wrong < LONGEST_LEASE);
-        was_wrong || self.rise_of(peer, self.now - LONGEST_LEASE) >= TICK
+        let was_wrong = self.connection(peer).is_some_and(|it| self.now - it.clock.was_wrong < self.lease);
+        was_wrong || self.rise_of(peer, self.now - self.lease) >= TICK + (self.lease - PATIENCE) / 256
     }
 
     /// This peer has just been heard.
@@ -36,12 +54,12 @@ impl Links {
     /// This is called only after a contradiction, since links that have merely become quicker make peers leap too.
     pub(super) fn allow_for_loss(&mut self) {
         let now = self.now;
-        if self.lost_since(now - LONGEST_LEASE).is_zero() {
+        if self.lost_since(now - PATIENCE).is_zero() {
             return;
         }
         // A peer knows of no time from before its handshake.
         let clocks = self.peers.values().filter_map(|peer| Some(&peer.connection.as_ref()?.clock));
-        let starts = clocks.map(|clock| (clock.known_from() - clock.round_trip()).max(now - LONGEST_LEASE));
+        let starts = clocks.map(|clock| (clock.known_from() - clock.round_trip()).max(now - PATIENCE));
         let losses = Vec::from_iter(starts.map(|then| (self.lost_since(then), then)));
         let connections = self.peers.values_mut().filter_map(|peer| peer.connection.as_mut());
         for (connection, (lost, then)) in connections.zip(losses) {

@@ -145,6 +145,7 @@ impl Ration {
 fn cost_of_request(message: &Message) -> Option<Duration> {
     match message {
         Message::CheckIn(_) | Message::Assignment(..) | Message::Question(_) | Message::Reminder(_) => Some(REQUEST),
+        Message::Wanted(_) => Some(REQUEST),
         Message::Slices(
             SliceTalk::Have(_)
             | SliceTalk::HaveStill { .. }

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 use std::net::Ipv4Addr;
 
-use poletop_plan::{PlanName, Rows};
+use poletop_plan::{Rows, TreeName};
 use rustc_hash::FxBuildHasher;
 
 use super::header::{CHALLENGE, HELLO, PROVEN_HELLO, RESET, WELCOME};
@@ -12,7 +12,7 @@ use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
 use crate::edge::{Channel, Dated, Down, Header};
-use crate::timing::{LONGEST_LEASE, TICK};
+use crate::timing::{PATIENCE, TICK};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -391,7 +391,7 @@ fn a_message_that_is_too_long_is_counted() {
 }
 
 fn note(words: impl IntoIterator<Item = i64>) -> Message {
-    let (channel, mut frame) = (Channel { plan: PlanName(1), child: 1 }, Frame::empty(1, Instant(0)));
+    let (channel, mut frame) = (Channel { tree: TreeName(1), child: 1 }, Frame::empty(1, Instant(0)));
     frame.rows.push(words);
     Message::Note(Note::new(channel, Header::Down(Down::default()), Some(Dated { age_ms: 0, frame: frame.into() })))
 }
@@ -682,7 +682,7 @@ fn ages_are_true_again_a_lease_after_one_clock_has_lost_any_time() {
         let (mut a, mut b) = connected();
         a.set_time(a.now + lost, Instant::NEVER);
         chat(&mut a, &mut b);
-        pass(LONGEST_LEASE, [&mut a, &mut b]);
+        pass(PATIENCE, [&mut a, &mut b]);
         chat(&mut a, &mut b);
         assert_ages_are_true(&mut a, &mut b);
     }
@@ -703,7 +703,7 @@ fn all_that_a_node_held_looks_older_by_the_time_that_its_clock_has_lost() {
             } else {
                 chat(&mut a, &mut b)
             }
-            let step = (LONGEST_LEASE - Duration::from_millis(10)) / 10;
+            let step = (PATIENCE - Duration::from_millis(10)) / 10;
             for passed in (1..=10).map(|turn| turn * step) {
                 pass(step, [&mut a, &mut b]);
                 chat(&mut a, &mut b);
@@ -905,7 +905,7 @@ fn an_answer_to_the_frame_of_a_last_start_names_no_frame_of_this_one() {
     let (mut a, mut b) = connected();
     let last = crate::Remote { controller: B, boot: b.boot() + 1, number: 7 }.name();
     let frame = Frame { answers: [b.name_of(7), last, 0][..].into(), ..Frame::empty(1, Instant(0)) };
-    let (channel, dated) = (Channel { plan: PlanName(1), child: 1 }, Dated { age_ms: 0, frame: frame.into() });
+    let (channel, dated) = (Channel { tree: TreeName(1), child: 1 }, Dated { age_ms: 0, frame: frame.into() });
     a.send(B, Message::Note(Note::new(channel, Header::Down(Down::default()), Some(dated))));
     deliver(&mut b, &datagrams(&mut a));
     let Some(Event::Message(_, Message::Note(note))) = b.poll_event() else { panic!("no note came") };
@@ -954,4 +954,48 @@ fn a_node_that_has_just_started_on_slow_links_keeps_its_second_copies_in_a_queue
         links.queue()
     };
     assert_eq!([50, 250].map(queue_on_links_of), [Queue::Long, Queue::Short]);
+}
+
+/// `a` is a calm gateway and `b` its standby, for ten minutes. The datagrams of `a` for which `is_lost` says so are lost. Gives the
+/// bytes a second on the link, with IP and UDP, and the longest that each went without hearing the other.
+fn keeping_in_touch(keepalive: Duration, mut is_lost: impl FnMut() -> bool) -> (f64, [Duration; 2]) {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    say(&mut a, [1]);
+    exchange(&mut a, &mut b);
+    let (terms, mut bytes, mut silences) = (InTouch { keepalive, unheard: LONGEST_UNHEARD }, 0, [Duration::ZERO; 2]);
+    a.send(B, terms.message());
+    exchange(&mut a, &mut b);
+    for now in (1..6_000).map(|tenths| Instant(tenths * 100_000)) {
+        [&mut a, &mut b].into_iter().for_each(|end| end.set_time(now, now));
+        if now.0 % 500_000 == 0 {
+            b.upkeep();
+        }
+        silences = [silences[0].max(now - a.heard(B).unwrap()), silences[1].max(now - b.heard(A).unwrap())];
+        a.keep_in_touch(B, terms);
+        while let Some(event) = a.poll_event() {
+            if matches!(event, Event::Message(_, Message::Wanted(_))) {
+                a.send(B, terms.message());
+            }
+        }
+        let (from_a, from_b) = (datagrams(&mut a), datagrams(&mut b));
+        bytes += from_a.iter().chain(&from_b).map(|datagram| datagram.len() + 28).sum::<usize>();
+        deliver(&mut b, from_a.iter().filter(|_| !is_lost()));
+        deliver(&mut a, &from_b);
+    }
+    (bytes as f64 / 600.0, silences)
+}
+
+#[test]
+fn a_standby_costs_a_gateway_under_three_bytes_a_second_and_one_with_no_nat() {
+    let (cost, [unheard, silent]) = keeping_in_touch(KEEPALIVE, || false);
+    assert!(cost < 2.7 && silent < KEEPALIVE + TICK && unheard < LONGEST_UNHEARD + KEEPALIVE, "{cost} B/s");
+    let (cost, silences) = keeping_in_touch(Duration::ZERO, || false);
+    assert!(cost < 1.1 && silences.iter().all(|&it| it < LONGEST_UNHEARD + TICK * 2), "{cost} B/s, {silences:?}");
+}
+
+#[test]
+fn a_lost_keepalive_is_made_good_before_a_nat_forgets_though_the_next_try_is_lost_too() {
+    let mut losses = [true, true, false].into_iter().cycle();
+    let (_, [_, silent]) = keeping_in_touch(KEEPALIVE, || losses.next().unwrap());
+    assert!(silent < Duration::from_secs(30), "{silent:?}");
 }

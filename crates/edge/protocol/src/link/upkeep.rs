@@ -36,6 +36,7 @@ impl Links {
         }
         to_end.into_iter().for_each(|id| self.hang_up(id));
         to_ping.into_iter().for_each(|id| self.ping_now_and_then(id));
+        self.chase_keepalives();
         self.replace_sessions_of_our_old_key();
         self.peers.retain(|_, peer| peer.has_address || peer.connection.is_some() || peer.ration.has_edges());
     }

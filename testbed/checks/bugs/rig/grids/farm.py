@@ -20,7 +20,7 @@ limit(I, K) if inverter(I, B, _), voltage(B, _), cap(I, K).
 SCHEDULED = """table bus(id; controller) at controller.
 table inverter(id; bus, rated_kw: number) at bus.
 schedule envelope(inverter; kw: 0..1000) at inverter.
-output limit(inverter; kw: number) at inverter.
+output limit(inverter; kw: number) at inverter take min.
 failsafe limit(I, 1) if inverter(I, _, _).
 limit(I, min(R, K)) if inverter(I, _, R), envelope(I, K).
 """

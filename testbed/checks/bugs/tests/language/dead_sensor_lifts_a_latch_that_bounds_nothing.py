@@ -2,7 +2,7 @@
 dies. The inverter is raised to its fail-safe of 1.5 kW. Before outputs failed safe by way of states, it stayed at 0.
 
 It goes for a latch of the inverter's bus, for a latch of its neighbour, and for its own if the rule has another reading too.
-Each should stay at 0. `check` only warns of them.
+Each should stay at 0.
 
 --without: the latches are declared `stands`.
 """

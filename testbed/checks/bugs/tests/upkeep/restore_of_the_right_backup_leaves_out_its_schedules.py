@@ -29,9 +29,9 @@ def story(poletop):
     equipment = Equipment(cluster, "bus/a", ["inverter/i1", "inverter/i2"], dict)
     span = ",".join(time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + offset)) for offset in (-60, 86400))
 
-    def save(device, kw):
+    def save(device, kw, leave=""):
         write("rows.csv", "inverter,from,until,kw", f"{device},{span},{kw}")
-        cluster.must("schedule envelope --from rows.csv --yes")
+        cluster.must(f"schedule envelope --from rows.csv {leave}")
 
     save("i1", 9)
     cluster.must("backup monday.backup")
@@ -44,7 +44,7 @@ def story(poletop):
     cluster.start(*cluster.keepers)
     print(cluster.must("restore monday.backup --yes --timeout 40s").splitlines()[0])
     if not WITHOUT:
-        save("i2", 5)
+        save("i2", 5, "--yes")  # The gateway follows a save that these keepers have lost.
     print(cluster.must("restore tuesday.backup --yes").splitlines()[0])
     if WITHOUT:
         save("i2", 5)

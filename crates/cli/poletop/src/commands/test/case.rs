@@ -4,40 +4,62 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{anyhow, bail, ensure};
-use poletop_language::{Grid, Model, Program, Readings, closest, counted};
-use poletop_reference::{Explanation, Reference, Run};
+use poletop_language::{Grid, Model, Program, ProgramName, Programs, Readings, closest, counted};
+use poletop_reference::{Explanation, Run, Together};
 
 use super::file::{Case, Expected, Given, named_row};
 
 const ALL_OTHERS: &str = "*";
 
 /// One line for each setpoint that is not as expected. A case that makes no sense is an error, not a pass.
-pub fn failures(case: &Case, program: &Program, grid: &Grid, folder: &Path) -> anyhow::Result<Vec<String>> {
+pub fn failures(case: &Case, programs: &Programs, grid: &Grid, folder: &Path) -> anyhow::Result<Vec<String>> {
     let mut grid = grid.clone();
     for (fact, rows) in &case.put {
+        let program = programs.declarations_of(fact).next().map_or(&programs[0], |it| it.program);
         for row in rows {
             grid = grid.put(program, fact, &named_row(row))?;
         }
     }
-    let model = Model::bind(program, &grid)?;
-    let reference = Reference::prepare(program, &model)?;
-    let run = reference.evaluate(&readings(case, program, &model, folder)?);
-    let lines = run.lines();
+    let inputs = programs.iter().flat_map(|program| program.relations.iter().map(move |it| (program, it)));
+    let inputs =
+        inputs.filter(|(_, it)| it.kind.is_input()).flat_map(|(program, it)| spellings(&program.name, &it.name));
+    for name in case.given.keys() {
+        require_known("input or state", name, inputs.clone().collect())?;
+    }
+    let readings = |program: &Program, model: &Model| readings(case, program, model, folder);
+    crate::programs::evaluate((programs, &grid), &[], readings, |runs| compare(case, &runs))
+}
+
+/// A named program's state, or a column of one, may be called with or without the program's name.
+fn spellings<'a>(program: &ProgramName, name: &'a str) -> [&'a str; 2] {
+    let short = name.strip_prefix(program.as_str()).and_then(|rest| rest.strip_prefix('.'));
+    [name, short.filter(|_| !program.is_main()).unwrap_or(name)]
+}
+
+fn compare(case: &Case, runs: &Together) -> anyhow::Result<Vec<String>> {
+    let lines = runs.lines();
     ensure!(case.expect.values().any(|devices| !devices.is_empty()), "it expects nothing");
     let mut failures = Vec::new();
     for (output, expected) in &case.expect {
-        require_known("output or column of a state", output, lines.iter().map(|line| line.0.as_str()).collect())?;
+        require_known(
+            "output or column of a state",
+            output,
+            lines.iter().flat_map(|(line, program)| spellings(program, &line.0)).collect(),
+        )?;
         ensure!(
             !expected.values().any(Expected::is_empty),
             "it expects nothing of `{output}`: give `source`, `least` or `most`"
         );
-        let own = || lines.iter().filter(|line| line.0 == *output);
-        require_devices(output, expected.keys(), own().map(|line| line.1).collect())?;
-        for &(_, device, value, source) in own() {
+        let own = || lines.iter().filter(|(line, program)| spellings(program, &line.0).contains(&output.as_str()));
+        require_devices(output, expected.keys(), own().map(|(line, _)| line.1).collect())?;
+        for &((ref name, device, value, source), program) in own() {
             let wanted = expected.get(device).or(expected.get(ALL_OTHERS));
             if let Some(wanted) = wanted.filter(|wanted| !wanted.matches(value, source)) {
                 let got = value.map_or("no value".to_owned(), |value| value.short());
-                let why = reason(program, &run, output, device).unwrap_or_default();
+                let why =
+                    runs.0.iter().find(|run| run.program().name == *program).and_then(|run| reason(run, name, device));
+                let why = why.unwrap_or_default()
+                    + &if runs.0.len() > 1 { format!(", in `{program}`") } else { String::new() };
                 failures.push(format!("{output} of {device}: expected {wanted}, but got {got} ({source}{why})"));
             }
         }
@@ -57,11 +79,10 @@ fn readings(case: &Case, program: &Program, model: &Model, folder: &Path) -> any
             bail!("its readings have {name}.csv, and there is no such input; did you mean `{meant}`?");
         }
     }
-    for name in case.given.keys() {
-        require_known("input or state", name, inputs().map(|(_, input)| input.name.as_str()).collect())?;
-    }
     for (id, input) in inputs() {
-        let Some(given) = case.given.get(&input.name) else { continue };
+        let Some(given) = spellings(&program.name, &input.name).into_iter().find_map(|it| case.given.get(it)) else {
+            continue;
+        };
         ensure!(given.values().all(Given::is_finite), "a reading of `{}` is not a number", input.name);
         require_devices(&input.name, given.keys(), model.devices(program, id).map(|device| &**device).collect())?;
         let (heard, columns) = (readings.inputs.entry(input.name.clone()).or_default(), input.columns.len() - 1);
@@ -91,7 +112,8 @@ fn require_known(what: &str, name: &str, known: BTreeSet<&str>) -> anyhow::Resul
 }
 
 /// What to add to a setpoint's source, so that the reader knows where to look.
-fn reason(program: &Program, run: &Run, output: &str, device: &str) -> Option<String> {
+fn reason(run: &Run, output: &str, device: &str) -> Option<String> {
+    let program = run.program();
     let line = |rule| {
         format!(
             "{}{}",
@@ -99,7 +121,8 @@ fn reason(program: &Program, run: &Run, output: &str, device: &str) -> Option<St
             program.used_file(rule).map(|it| format!(" of {it}")).unwrap_or_default()
         )
     };
-    Some(match run.explain(output.split('.').next()?, device)? {
+    Some(match run.explain(output.rsplit_once('.').map_or(output, |(state, _column)| state), device)? {
+        _ if run.abstains(output, device) => ": it abstains".to_owned(),
         Explanation::Rule { winner, .. } => format!(" on line {}", line(winner.rule)),
         Explanation::MissingReading { input, device } => {
             format!(": `{}` of {device} is missing", program.relations[input].name)

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use poletop_language::{Grid, counted};
+use poletop_language::{Grid, counted, program_name};
 use poletop_record::Report;
 use poletop_scenario::{ProgramText, Scenario};
 
@@ -20,18 +20,19 @@ const FAILURES_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Test {
-    /// The file of rules
-    program: PathBuf,
-    /// The file of tests [default: NAME.tests.toml beside NAME.rules]
+    /// The file of rules, or those of several programs that are to run together
+    #[arg(required = true, value_name = "PROGRAM")]
+    programs: Vec<PathBuf>,
+    /// The file of tests [default: NAME.tests.toml beside the first NAME.rules]
     #[arg(long, value_name = "FILE")]
     tests: Option<PathBuf>,
 }
 
 impl Test {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let program = poletop_language::load(&self.program)?;
-        terminal::show(&program.warnings);
-        let path = self.tests.unwrap_or_else(|| self.program.with_extension("tests.toml"));
+        let programs = crate::programs::load(&self.programs)?;
+        programs.iter().map(|it| &it.warnings).chain([&programs.warnings]).for_each(terminal::show);
+        let path = self.tests.unwrap_or_else(|| self.programs[0].with_extension("tests.toml"));
         let cannot_read = || format!("cannot read the tests in {}", path.display());
         let text = std::fs::read_to_string(&path).with_context(cannot_read)?;
         let tests: TestFile = toml::from_str(&text).with_context(cannot_read)?;
@@ -43,11 +44,11 @@ impl Test {
         for case in &tests.cases {
             let grid =
                 grid.as_ref().context("cases need a line such as `grid = \"village\"` at the top of the file")?;
-            passed += usize::from(show(&case.name, case::failures(case, &program, grid, folder)));
+            passed += usize::from(show(&case.name, case::failures(case, &programs, grid, folder)));
         }
         for scenario in &tests.scenarios {
             passed +=
-                usize::from(show(&scenario.file.display().to_string(), simulate(scenario, &self.program, folder)));
+                usize::from(show(&scenario.file.display().to_string(), simulate(scenario, &self.programs, folder)));
         }
         println!("{passed} of {} passed.", counted(total, "test"));
         Ok(if passed == total { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -69,9 +70,19 @@ fn show(name: &str, failures: anyhow::Result<Vec<String>>) -> bool {
     failures.is_empty()
 }
 
-/// Plays the scenario with this program in place of its own. Returns one line for each thing that went wrong.
-fn simulate(test: &ScenarioTest, program: &Path, folder: &Path) -> anyhow::Result<Vec<String>> {
-    let scenario = Scenario { program: ProgramText::read(program)?, ..Scenario::load(&folder.join(&test.file))? };
+/// Plays the scenario with these programs in place of its own of the same names, or else of its first. Returns one line for each thing that went wrong.
+fn simulate(test: &ScenarioTest, programs: &[PathBuf], folder: &Path) -> anyhow::Result<Vec<String>> {
+    let mut scenario = Scenario::load(&folder.join(&test.file))?;
+    for (place, path) in programs.iter().enumerate() {
+        let program = ProgramText::read(path)?;
+        let is_its_namesake = |it: &&mut ProgramText| program_name(&it.text) == program_name(&program.text);
+        let namesake = [&mut scenario.program].into_iter().chain(&mut scenario.beside).find(is_its_namesake);
+        match namesake {
+            Some(namesake) => *namesake = program,
+            None if place == 0 => scenario.program = program,
+            None => scenario.beside.push(program),
+        }
+    }
     terminal::show(&poletop_plant::unserved(&scenario));
     let record = poletop_sim::simulate(&scenario, poletop_sim::Options::default())?;
     let verdict = poletop_verify::verify(&record);

@@ -8,7 +8,7 @@ use super::saving::check_sizes;
 use crate::desk::Purpose;
 use crate::desk::requests::Asked;
 use crate::job::{Product, Shelved, consent_to, loss_of_effect};
-use crate::ledger::{Content, Schedules};
+use crate::ledger::{Content, Linked, Schedules};
 use crate::{Chore, Keeper, printable};
 
 impl Keeper {
@@ -25,8 +25,8 @@ impl Keeper {
         let check = move || {
             let (basis, mut after) = (basis(), Content::clone(&content));
             product.edits.iter().for_each(|edit| after.edit(edit.clone(), revision));
-            if let Some((old, new)) = content.program().zip(after.program()) {
-                let voided = voided(&old, &new, &basis.schedules, now_s);
+            if let (Ok(old), Ok(new)) = (content.programs.linked(), after.programs.linked()) {
+                let voided = voided(old, new, &basis.schedules, now_s);
                 product.warnings.extend(voided.iter().map(|it| format!("warning: {}\n", it.what)));
                 consent_to(voided, &terms.shelve).map_err(|it| it.to_string())?;
             }
@@ -46,12 +46,12 @@ impl Keeper {
     }
 }
 
-/// The schedules with rows to come that count under the old program, and would not under the new.
-fn voided(old: &Program, new: &Program, schedules: &Schedules, now_s: i64) -> Vec<Shelved> {
+/// The schedules with rows to come that count under the old programs, and would not under the new.
+fn voided(old: &Linked, new: &Linked, schedules: &Schedules, now_s: i64) -> Vec<Shelved> {
     let mut all = Vec::new();
     for ((name, table), schedule) in &schedules.all {
-        let Some(was) = declared(old, name, table) else { continue };
-        let (loss, is) = (loss_of_effect(old, new, was), declared(new, name, table));
+        let Some(was) = declared(&old.overview, name, table) else { continue };
+        let (loss, is) = (loss_of_effect(&old.programs, &new.programs, name), declared(&new.overview, name, table));
         let shape = |it: &Relation| Vec::from_iter(it.columns[1..].iter().map(|it| (it.name.clone(), it.range)));
         if loss.is_none() && is.is_some_and(|is| shape(is) == shape(was)) {
             continue;

@@ -124,7 +124,7 @@ impl SavedSchedules {
 
     /// The name and the table of each schedule of the program in force.
     fn declared(&self) -> Vec<(Arc<str>, Arc<str>)> {
-        let Some(program) = self.content.program() else { return Vec::new() };
+        let Some(program) = self.content.overview() else { return Vec::new() };
         let schedules = program.relations.iter().filter(|it| it.role == Role::Schedule);
         let name = |table: usize| program.relations[table].name.as_str().into();
         schedules.filter_map(|it| Some((it.name.as_str().into(), name(it.device_table()?)))).collect()

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use poletop_inspect::api::{Draft, ModelQuery, PeriodsQuery};
+use poletop_inspect::api::{Draft, ModelQuery, PeriodsQuery, ShadowQuery};
 use poletop_inspect::{Error, Inspector};
 use poletop_keeper::Snapshot;
 use serde::{Deserialize, Serialize};
@@ -37,9 +37,7 @@ pub enum Question {
     Reach {
         revision: u64,
     },
-    Shadow {
-        most: Option<usize>,
-    },
+    Shadow(ShadowQuery),
     Check(Draft),
     /// Of a change, in JSON, since the pipe's own format cannot carry one.
     Preview(String),
@@ -65,7 +63,9 @@ impl Question {
             Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
             Question::Sites { troubled } => encode(inspector.sites(now, *troubled), |sites| sites.refresh_ms),
             Question::Reach { revision } => encode(inspector.reach(now, *revision), |reach| reach.refresh_ms),
-            Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
+            Question::Shadow(ShadowQuery { program, most }) => {
+                encode(inspector.shadow(now, program.as_ref(), *most), |it| it.freshness.refresh_ms)
+            }
             Question::Periods(query, arrived) => encode(inspector.periods(now, query, *arrived), |_| 0),
             Question::Check(draft) => encode(Ok(poletop_inspect::check(now, draft)), |_| 0),
             Question::Preview(change) => {

@@ -7,6 +7,7 @@
 //! Those requests can take a slow device many seconds, and each computed value only lasts for two. So a control that is off is
 //! first switched on with its fail-safe, which needs neither a timer nor a lease.
 
+mod long_timer;
 mod switch;
 mod unshown;
 
@@ -19,7 +20,7 @@ use tokio_modbus::ExceptionCode;
 
 use super::block::Block;
 use super::layout::{Field, Layout};
-use super::timer::{Busy, Pace, Timer};
+use super::timer::{Busy, Pace, SHORT_S, Timer};
 use crate::Write;
 use crate::modbus::{ROUNDING, as_one_number, refusal};
 use crate::witness::Sight;
@@ -119,6 +120,8 @@ struct Memory {
     /// When the timer was last started, and for how many seconds.
     timer_started: Option<(Duration, u16)>,
     busy: Busy,
+    /// As of the last request.
+    pace: Pace,
     /// Whether the switch has been written since anything else was.
     is_committed: bool,
     last_written: Option<Target>,
@@ -388,7 +391,9 @@ impl Control {
         if let Some(((started, _), ends)) = self.memory.timer_started.zip(self.timer_ends()).filter(|_| is_leased) {
             self.memory.busy.note_timer(started, ends, now);
         }
-        let target = self.target(write, slowest_answer, now);
+        self.memory.pace.slowest_answer = slowest_answer;
+        self.look_at_a_long_timer(now);
+        let target = self.target(write, now);
         if write.hold.is_none() || self.memory.last_written.is_none() {
             self.doubt_what_is_unshown(target, now);
         }
@@ -482,16 +487,18 @@ impl Control {
         self.insists_on_a_timer(now) || taken.is_some_and(|it| it.value == 0 && it.read_as.is_some_and(|it| it != 0))
     }
 
-    fn target(&self, write: &Write, slowest_answer: Duration, now: Duration) -> Target {
+    fn target(&self, write: &Write, now: Duration) -> Target {
         let (asked, scale) = (write.value_at(now), &self.layout.scale);
         let value = scale.to_steps(asked);
         let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
         // A timer that cannot be stopped, and that would end a value which is to stay, is kept going.
         let would_end_it = self.insists_on_a_timer(now) && !self.stays_on() && value != self.when_off();
         let lease = write.deadline().filter(|_| value != failsafe).or(would_end_it.then_some(now + RESEND));
-        let left = lease.unwrap_or_default().saturating_sub(now);
+        let longest =
+            write.lease.map(|lease| lease.longest).unwrap_or_default().max(Duration::from_secs(SHORT_S.into()));
+        let left = lease.unwrap_or_default().saturating_sub(now).min(longest);
         let leads_to_failsafe = self.stays_on() || failsafe == self.when_off();
-        let pace = Pace { slowest_answer, is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now) };
+        let pace = Pace { is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now), ..self.memory.pace };
         let timer_s = self.timer.seconds(left, leads_to_failsafe, pace);
         Target { asked, value, failsafe, lease, timer_s, is_unsent: self.must_send }
     }
@@ -619,7 +626,8 @@ impl Control {
                 // Some read back as the time that is left.
                 let is_counting = (1..=seconds.into()).contains(&read(&self.block, field));
                 let is_kept = self.has_taken(field, seconds.into());
-                (is_counting || is_kept) && now < started + Duration::from_secs(seconds.into()) / parts
+                let is_young = now < started + Duration::from_secs(seconds.into()) / parts;
+                (is_counting || is_kept) && self.long_timer_serves(target, parts, now).unwrap_or(is_young)
             })
         };
         let is_guarded = self.setting(Step::StartTimer, target).is_none() || is_timer_within(1);

@@ -25,6 +25,8 @@ struct Device {
     quirk: fn(&mut [u16]),
     writes: usize,
     failsafe_kw: f64,
+    /// What is left of each write's lease.
+    lease: Duration,
 }
 
 impl Device {
@@ -32,7 +34,15 @@ impl Device {
         let mut block = Block { model: 704, address: 0, words: vec![0; 65], ..Block::default() };
         (block.words[VALUE], block.words[REVERSION]) = (100, 100);
         quirk(&mut block.words);
-        Device { block, control: None, now: Duration::ZERO, quirk, writes: 0, failsafe_kw: 1.3 }
+        Device {
+            block,
+            control: None,
+            now: Duration::ZERO,
+            quirk,
+            writes: 0,
+            failsafe_kw: 1.3,
+            lease: Duration::from_secs(2),
+        }
     }
 
     fn bring_to(&mut self, kw: f64, rounds: usize) {
@@ -62,8 +72,8 @@ impl Device {
             version: 1,
             host: "p1".into(),
             lease: Some(Lease {
-                failsafe: Number::from_f64(self.failsafe_kw),
-                expires: self.now + Duration::from_secs(2),
+                longest: self.lease,
+                ..Lease::new(Number::from_f64(self.failsafe_kw), self.now + self.lease)
             }),
             hold: None,
         }
@@ -140,6 +150,51 @@ fn a_value_that_is_ignored_for_a_while_is_sent_until_it_is_taken_and_the_timer_r
     device.quirk = |_| ();
     device.bring_to(1.3, 2);
     assert_eq!(device.state(), (true, 13, false));
+}
+
+#[test]
+fn a_timer_follows_a_long_lease_and_is_cut_short_when_that_is() {
+    let mut device = Device { lease: Duration::from_secs(60), ..Device::with(|_| ()) };
+    device.bring_to(4.1, 8);
+    assert_eq!((device.state(), device.block.words[TIMER]), ((true, 41, true), 60));
+    device.writes = 0;
+    for _ in 0..80 {
+        device.lease -= GAP;
+        device.bring_to(4.1, 1);
+    }
+    assert_eq!(device.writes, 0, "its timer ends with its lease already");
+    for seconds in [60, 10] {
+        device.lease = Duration::from_secs(seconds.into());
+        device.bring_to(4.1, 1);
+        assert_eq!(device.block.words[TIMER], seconds);
+    }
+}
+
+#[test]
+fn a_device_that_cuts_a_long_timer_short_has_it_started_again_in_time() {
+    let mut device = Device::with(|words| words[TIMER] = words[TIMER].min(10));
+    device.lease = Duration::from_secs(60);
+    device.bring_to(4.1, 12);
+    for _ in 0..100 {
+        device.bring_to(4.1, 1);
+        let control = device.control.as_ref().unwrap();
+        let (started, _) = control.memory.timer_started.unwrap();
+        assert!(control.has_a_short_timer() && device.now < started + Duration::from_secs(5));
+    }
+}
+
+#[test]
+fn a_device_that_refuses_a_long_timer_is_sent_one_that_it_takes() {
+    let (mut device, lease) = (Device::with(|_| ()), Duration::from_secs(600));
+    device.bring_to(4.1, 8);
+    let (write, mut control) =
+        (Device { lease, now: device.now, ..Device::with(|_| ()) }.write(4.1), device.control.unwrap());
+    let mut requests = std::iter::from_fn(|| {
+        let request = control.next_request(&write, Duration::ZERO, device.now)?;
+        assert!(control.shorten_the_timer(&request));
+        Some(request.target.timer_s)
+    });
+    assert_eq!(requests.find(|&seconds| seconds <= 255), Some(150));
 }
 
 /// When each request was taken, and for how long it started the timer, if it did.

@@ -1,10 +1,11 @@
 //! Which answer a child holds, and how it asks for a younger one.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::{Child, Unechoed};
-use crate::edge::{Favour, Heard, Post, Schedule};
-use crate::timing::{RETRY, TICK};
+use crate::edge::{Favour, Heard, Post, Schedule, Unproved};
+use crate::timing::{PATIENCE, RETRY, SECOND_OPINION, TICK};
 use crate::{Frame, Instant, Places};
 
 /// By this long after their links have come back, its siblings have each had two tries.
@@ -13,20 +14,20 @@ const REJOINING: Duration = RETRY.saturating_mul(2);
 impl Child {
     /// Whether this answer should replace the one that is held.
     pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
-        if self.lacks_those_rejoining(new) {
+        if self.lacks_those_rejoining(new) || self.would_keep_the_others_out(new) {
             return false;
         }
         // Leases still rest on the fuller answer, and one that is late can still renew them.
-        let renews = |fuller: &Frame| {
+        let renews = |(fuller, _): &(Arc<Frame>, _)| {
             post.now() - fuller.oldest < self.timing.lease()
                 && new.frame.oldest > fuller.oldest + TICK / 4
                 && new.frame.fullness_beside(fuller).is_ge()
         };
-        self.fuller.as_deref().is_some_and(renews)
-            || self
-                .answer
-                .as_ref()
-                .is_none_or(|held| held.yields_to(new, Favour::None, post.now() - self.schedule(post).late))
+        let late = |held: &Heard| held.late_beside(new, post.now() - self.schedule(post).late, self.awaiting.latest());
+        let has_our_hosts_move = |held: &Heard| new.rank == self.chosen && new.frame.moves_beside(&held.frame).is_gt();
+        let favour = |held| if has_our_hosts_move(held) { Favour::AtWork } else { Favour::None };
+        self.fuller.as_ref().is_some_and(renews)
+            || self.answer.as_ref().is_none_or(|held| held.yields_to(new, favour(held), late(held)))
     }
 
     /// A note has come. That ends an outage if every host has been tried in vain since the last.
@@ -47,18 +48,58 @@ impl Child {
 
     /// Holds an answer that [`Child::hear`] has given.
     pub fn take(&mut self, answer: Heard) {
+        self.note_moves_in(&answer);
         if answer.frame.oldest >= (self.answers_oldest() + TICK / 4).max(answer.came - self.timing.lease()) {
             self.answered = answer.came;
         }
         let held = self.answer.take().map(|held| held.frame).filter(|held| held.missing < answer.frame.missing);
-        self.fuller = held.or(self.fuller.take().filter(|fuller| fuller.missing < answer.frame.missing));
-        (self.answer, self.refusals) = (Some(answer), 0);
+        let asked_until = |held: &Frame| (held.oldest + self.timing.lease()).min(answer.came + PATIENCE);
+        let held = held.map(|held| (held.clone(), asked_until(&held)));
+        self.fuller = held.or(self.fuller.take().filter(|(fuller, _)| fuller.missing < answer.frame.missing));
+        (self.answer, self.refusals, self.is_outrun) = (Some(answer), 0, false);
     }
 
-    /// A site is given up on the word of two hosts, or a lease after the last answer that reached it.
+    /// The same for a part, which passes its answer on. Another host's that may have an older reading is [put off](crate::edge::Unproved).
+    pub fn take_if_in_order(&mut self, answer: Heard, post: &impl Post) {
+        let (rhythm, mut unproved) = (self.rhythm(post), std::mem::replace(&mut self.unproved, Unproved::NONE));
+        // Outputs may be unable to use the one that is held, so there is nothing to wait for.
+        let was_unproved = self.in_order.is_some();
+        self.in_order.take_if(|it| answer.follows(it));
+        match self
+            .answer
+            .as_ref()
+            .filter(|held| !was_unproved && !answer.is_from_same_start(held) && !answer.follows(held))
+        {
+            Some(held) => unproved.put_off(answer, Favour::None, held, &rhythm),
+            None => {
+                self.take(answer.clone());
+                unproved.weigh_against(&answer, &rhythm, |it| self.prefers(it, post));
+            }
+        }
+        self.unproved = unproved;
+    }
+
+    /// Takes an answer that has been put off for long enough, and says when next to ask.
+    pub fn take_what_was_put_off(&mut self, post: &impl Post) -> Instant {
+        if let Some(answer) = self.unproved.take_if_due(post.now()).filter(|it| self.prefers(it, post)) {
+            self.in_order = self.answer.clone();
+            self.take(answer);
+        }
+        self.unproved.due()
+    }
+
+    /// Nothing would change for a fuller answer, so no other host need be asked for one.
+    pub fn be_content(&mut self) {
+        self.fuller = None;
+    }
+
+    /// A site is given up on the word of two hosts, or soon after the last answer that reached it.
     pub(super) fn note_reach(&mut self, new: &Heard) {
         self.narrower.retain(|rank| *rank != new.rank);
         self.orphans.retain(|rank| *rank != new.rank);
+        if self.widest.as_ref().is_some_and(|widest| widest.frame.unreached < new.frame.unreached) {
+            self.narrowed = self.narrowed.min(new.came);
+        }
         if new.frame.unreached >= Frame::ORPHANED {
             self.orphans.push(new.rank);
             return;
@@ -75,7 +116,7 @@ impl Child {
             self.narrower.clear();
             self.orphans.clear();
         }
-        self.widest = Some(new.clone());
+        (self.widest, self.narrowed) = (Some(new.clone()), Instant::NEVER);
     }
 
     fn are_enough(&self, witnesses: &[usize]) -> bool {
@@ -84,7 +125,8 @@ impl Child {
 
     /// Whether this answer does without a site that has not been given up. Its maker may then only be cut off.
     pub fn is_disputed(&self, answer: &Heard, now: Instant) -> bool {
-        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && now - it.came < self.timing.lease();
+        let is_recent = |it: &Heard| now - it.came < self.timing.lease() && now - self.narrowed < PATIENCE;
+        let is_wider = |it: &Heard| it.frame.unreached < answer.frame.unreached && is_recent(it);
         let is_parent_given_up = answer.frame.unreached >= Frame::ORPHANED && self.are_enough(&self.orphans);
         self.widest.as_ref().is_some_and(is_wider) && !is_parent_given_up
     }
@@ -114,7 +156,40 @@ impl Child {
 
     /// Asks for an answer whose readings were all taken after this.
     pub fn await_readings(&mut self, after: Instant, post: &impl Post) {
+        // A request is soon forgotten, and the next beat may be far off.
+        let now = post.now();
+        let is_forgotten = (PATIENCE..self.timing.lease()).contains(&(now - after)) && self.answers_oldest() < after;
+        if is_forgotten && self.awaiting.is_standing(now) {
+            return;
+        }
+        let after = if is_forgotten { now } else { after };
         self.awaiting.ask(after, self.answers_oldest(), self.way(post).0);
+    }
+
+    /// The same of every host, if its own gives only old answers and another's much younger one has had to be `refused`.
+    /// Its own may be cut off and still echo. The alarm would then leave no time to fetch those readings through the tree.
+    pub fn ask_all_if_outrun(&mut self, refused: &Heard, after: Instant, post: &impl Post) {
+        let is_outrun = |held: &Heard| {
+            (held.rank == self.chosen && refused.rank != self.chosen)
+                && held.came - held.frame.oldest >= self.timing.lease().saturating_sub(4 * TICK)
+                && refused.frame.oldest - held.frame.oldest >= 2 * TICK
+        };
+        if !self.answer.as_ref().is_some_and(is_outrun) {
+            return;
+        }
+        self.is_outrun = true;
+        if post.now() - self.tried >= SECOND_OPINION {
+            self.await_readings(after, post);
+            self.ask_all();
+        }
+    }
+
+    /// It would gain its leases nothing, and each value that it changed would call for still younger readings from the others.
+    fn would_keep_the_others_out(&self, new: &Heard) -> bool {
+        let adds_nothing = |held: &Heard| {
+            new.is_from_same_start(held) && new.frame.oldest < held.frame.oldest + TICK / 4 && !new.has_more_than(held)
+        };
+        self.is_outrun && self.answer.as_ref().is_some_and(adds_nothing)
     }
 
     /// Some host is waiting for readings from after this.

@@ -6,6 +6,16 @@ use super::{Change, Child, Role};
 use crate::edge::{Bands, Heard};
 use crate::{Frame, Instant};
 
+impl Frame {
+    /// Whether a pace may hold it back. It may not if it is of other plans than `old`, or bears otherwise on what outputs wait for.
+    pub(crate) fn differs_only_in_values(&self, old: &Frame) -> bool {
+        let rest = |it: &Frame| (it.edition, it.shares, it.lacks_the_living, it.others.len());
+        (rest(self), &self.wanted, &self.premature, &self.strays)
+            == (rest(old), &old.wanted, &old.premature, &old.strays)
+            && !self.has_more_plans_than(old)
+    }
+}
+
 impl Child {
     /// The bands that its host has put on these rows of its own. There are none if they were for another shape.
     pub fn allowed_for(&self, rows: &Rows) -> Vec<Band> {
@@ -55,7 +65,7 @@ impl Child {
             // A twin begins to send because news has come to it, or another has failed.
             return if self.role == Role::Aggregator { Change::News } else { Change::Move };
         };
-        let is_news = new.has_counted_news_since(old) && self.allowed().is_empty();
+        let is_news = new.has_counted_news_since(old) && (self.is_paced() || self.allowed().is_empty());
         // The parent is about to give up the frame that still had that gateway.
         if is_news || new.missing > old.missing || self.banding.has_left(&old.rows, &new.rows, |band| band.firm) {
             Change::News

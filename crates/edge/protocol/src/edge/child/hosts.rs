@@ -4,7 +4,7 @@ use poletop_plan::NodeId;
 
 use super::{Called, Child, Ranks, Role, Sent, Unechoed};
 use crate::Instant;
-use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule};
+use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule, Unproved};
 use crate::timing::{LATE, TICK};
 
 impl Child {
@@ -12,7 +12,7 @@ impl Child {
     pub fn set_hosts(&mut self, hosts: Vec<NodeId>) {
         if hosts != self.hosts {
             let keep = |heard: Heard| Some(Heard { rank: hosts.iter().position(|&id| id == heard.host)?, ..heard });
-            self.answer = self.answer.take().and_then(keep);
+            (self.answer, self.unproved) = (self.answer.take().and_then(keep), Unproved::NONE);
             (self.called, self.repairs) = (vec![Called::NEVER; hosts.len()], RepairTokens::FULL);
             (self.hosts, self.chosen, self.callers) = (hosts, 0, Ranks::new());
             self.copies.clear();
@@ -23,6 +23,7 @@ impl Child {
     /// Drops the answer of a revoked host.
     pub fn forget(&mut self, revoked: NodeId) {
         self.answer.take_if(|answer| answer.host == revoked);
+        (self.unproved, self.in_order) = (Unproved::NONE, None);
         self.handle_connected(revoked);
     }
 
@@ -38,7 +39,7 @@ impl Child {
         is_chosen
     }
 
-    fn ask_all(&mut self) {
+    pub(super) fn ask_all(&mut self) {
         (self.answered, self.tried) = (Instant::NEVER, Instant::LONG_AGO);
         self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
     }

@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 
 use super::{
     Awaiting, Banding, Change, Channel, Header, Heard, Kind, NewsTokens, Note, Post, RepairTokens, Rhythm, TickTokens,
+    Unproved,
 };
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, LACK_LIFE, PATIENCE, TICK};
@@ -82,12 +83,20 @@ pub struct Child {
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
+    /// See [`Child::take_if_in_order`].
+    unproved: Unproved<Heard>,
+    /// While the answer that is held is unproved: the last that was not, which outputs may still be following.
+    in_order: Option<Heard>,
     /// How many that it could not use have come from its host since.
     refusals: u8,
-    /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until that lapses.
-    fuller: Option<Arc<Frame>>,
+    /// See [`Child::ask_all_if_outrun`].
+    is_outrun: bool,
+    /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until then.
+    fuller: Option<(Arc<Frame>, Instant)>,
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
     widest: Option<Heard>,
+    /// When the first of those came.
+    narrowed: Instant,
     narrower: Ranks,
     /// Those that have since answered without their parent. They know nothing of which sites beyond it are alive.
     orphans: Ranks,
@@ -133,6 +142,8 @@ pub struct Child {
     called: Vec<Called>,
     /// When a frame last went that had moved.
     moved: Instant,
+    /// Since when it has had a move, or new bands, to send.
+    stirred: Instant,
 
     banding: Banding,
     /// When its host must be sent a note, to learn of new bands.
@@ -152,9 +163,10 @@ impl Child {
         Child {
             channel,
             role,
-            timing,
+            timing: timing.of_frames(),
             called: vec![Called::NEVER; hosts.len()],
             moved: Instant::LONG_AGO,
+            stirred: Instant::NEVER,
             hosts,
             chosen: 0,
             told_by: Instant::NEVER,
@@ -163,9 +175,13 @@ impl Child {
             tried_better: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
+            unproved: Unproved::NONE,
+            in_order: None,
             refusals: 0,
+            is_outrun: false,
             fuller: None,
             widest: None,
+            narrowed: Instant::NEVER,
             narrower: Ranks::new(),
             orphans: Ranks::new(),
             heard: Instant::LONG_AGO,
@@ -261,7 +277,6 @@ impl Child {
         }
         let (now, schedule) = (post.now(), self.schedule(post));
         self.note_contact(&schedule, now);
-        let late = now - schedule.late;
         let heard = |frame| Heard { host: sender.id, rank, boot: sender.boot, frame, came: now };
         let new = note.frame.take().map(|dated| heard(dated.arrive(sender)));
         if let Some(new) = &new {
@@ -269,7 +284,9 @@ impl Child {
         }
 
         // A host that has less to give than another is no better for being heard.
-        let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late && held.host != sender.id);
+        let late =
+            |held: &Heard| held.late_beside(new.as_ref().unwrap_or(held), now - schedule.late, self.awaiting.latest());
+        let held = self.answer.as_ref().filter(|held| held.frame.oldest >= late(held) && held.host != sender.id);
         let is_no_worse =
             |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));

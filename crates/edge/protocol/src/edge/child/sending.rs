@@ -17,6 +17,8 @@ impl Child {
             self.leave_a_slow_host(0..self.hosts.len(), post);
         }
         let (now, schedule) = (post.now(), self.schedule(post));
+        let is_stirred = self.change != Change::None || self.owed() < Instant::NEVER;
+        self.stirred = if is_stirred { self.stirred.min(now) } else { Instant::NEVER };
         let Some(frame) = self.sendable(now).cloned() else {
             // A caller is shown that it is alive, and so will soon have a frame.
             let up = Header::Up(Up {
@@ -154,6 +156,10 @@ impl Child {
             // This is not yet the frame that was promised.
             self.due = self.due.min(promised);
         }
+        // A twin that was idle since its last answer has not been asking in vain.
+        let was_idle = self.role == Role::Aggregator
+            && now - self.sent_at() >= PATIENCE
+            && now - self.answers_oldest() >= self.timing.lease();
         self.notes.retain(|note| now - note.at < PATIENCE);
         self.notes.push_front(Sent {
             at: now,
@@ -161,13 +167,13 @@ impl Child {
             echo_due: if kind == Kind::Urgent { now } else { echo_due },
         });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
-        (self.change, self.owed) = (Change::None, Instant::NEVER);
-        self.answered = if self.is_retiring { now } else { self.answered.min(now) };
+        (self.change, self.owed, self.stirred) = (Change::None, Instant::NEVER, Instant::NEVER);
+        self.answered = if self.is_retiring || was_idle { now } else { self.answered.min(now) };
     }
 
     fn write(&mut self, rank: usize, frame: &Arc<Frame>, kind: Kind, post: &mut impl Post) {
         let (now, host) = (post.now(), self.hosts[rank]);
-        let frame = Dated::new(frame, host, post);
+        let frame = Dated::new(frame, self.timing.lease(), host, post);
         // An echo would be taken to mean that the host has the frame.
         let kind = if frame.is_some() { kind } else { Kind::Reply };
         let (is_chosen, due_in) =

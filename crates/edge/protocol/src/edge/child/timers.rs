@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use super::{Change, Child, Role};
-use crate::edge::{Awaiting, Peers, Post, Queue, Rhythm, Schedule};
-use crate::timing::{PACE, RETRY, SECOND_OPINION, SOONEST, TICK};
+use crate::edge::{Awaiting, Heard, Peers, Post, Queue, Rhythm, Schedule};
+use crate::timing::{PACE, PATIENCE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
 /// Every reason to send. Of those that are due, the first counts.
@@ -82,8 +82,7 @@ impl Child {
                 let next_try = affordable.max(self.sent_at() + schedule.retry());
                 let partial = self.answer.as_ref().filter(|it| it.frame.partial != Places::default());
                 let is_disputed = partial.is_some_and(|it| self.is_disputed(it, next_try));
-                let is_in_doubt =
-                    is_disputed || self.fuller.as_ref().is_some_and(|it| next_try < it.oldest + self.timing.lease());
+                let is_in_doubt = is_disputed || self.fuller.as_ref().is_some_and(|&(_, until)| next_try < until);
                 // Every gateway of the scope asks at once.
                 let gap = if self.role == Role::Gateway { SECOND_OPINION } else { Duration::ZERO };
                 let second_opinion = if is_in_doubt { self.tried + gap } else { Instant::NEVER };
@@ -94,8 +93,8 @@ impl Child {
             Timer::Move if self.is_passing_news_on && !self.is_retiring && self.sent.is_none() => None,
             // Until it has bands every sample seems to have moved.
             Timer::Move if self.has_just_begun() && self.sent.is_some() && schedule.is_full() => None,
-            Timer::Move if self.change != Change::None => Some(free),
-            Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST)),
+            Timer::Move if self.change != Change::None => Some(free.max(self.wave())),
+            Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST).max(self.wave())),
             Timer::Awaited => {
                 let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.oldest, frame.oldest);
                 // While values move, a frame that is only nearly young enough goes within a tick anyway.
@@ -121,6 +120,28 @@ impl Child {
         Some(if matches!(timer, Timer::Echo | Timer::Alarm) { time.max(self.may_try_from(schedule)) } else { time })
     }
 
+    /// No move goes sooner. A part's moves are its gateways', and so come in waves already.
+    fn wave(&self) -> Instant {
+        let (Some(rhythm), Some(old), Some(new)) = (self.rhythm, &self.sent, &self.offered) else {
+            return Instant::LONG_AGO;
+        };
+        let is_the_first = self.change != Change::None && rhythm.has_rested(self.stirred, self.moved);
+        let waits =
+            self.is_paced() && self.stirred < Instant::NEVER && !is_the_first && new.differs_only_in_values(old);
+        if waits { rhythm.wave_from(self.stirred) } else { Instant::LONG_AGO }
+    }
+
+    pub(super) fn is_paced(&self) -> bool {
+        self.role == Role::Gateway && self.rhythm.is_some_and(|it| it.step().is_some())
+    }
+
+    /// While other gateways move, the scope is not at rest, and its own moves go in the waves.
+    pub(super) fn note_moves_in(&mut self, answer: &Heard) {
+        if self.is_paced() && self.answer.as_ref().is_some_and(|held| held.frame.moves != answer.frame.moves) {
+            self.moved = answer.came;
+        }
+    }
+
     fn has_just_begun(&self) -> bool {
         self.role == Role::Gateway && self.answer.is_none()
     }
@@ -133,9 +154,12 @@ impl Child {
         self.tried + if has_just_begun { gap.max(RETRY * (1 + u32::from(self.is_its_host_alive))) } else { gap }
     }
 
-    /// Whether it has gone unanswered for so long that there is no lease left to save. It then asks every host, but seldom, unless it has news.
+    /// Whether it has gone unanswered for so long that haste would save no lease. It then asks every host, but seldom, unless it has news.
     pub(super) fn asks_in_vain(&self) -> bool {
-        self.sent_at() - self.answered >= self.timing.lease() && !self.is_retiring
+        let asked_from = self.unechoed_since().unwrap_or(Instant::NEVER).max(self.answered);
+        let has_no_lease = self.sent_at() - self.answers_oldest() >= self.timing.lease();
+        let asked_from = if has_no_lease { self.answered } else { asked_from };
+        self.sent_at() - asked_from >= PATIENCE && !self.is_retiring
     }
 
     fn renewal(&self, frame: &Frame, sent: &Frame, schedule: &Schedule) -> Option<Instant> {

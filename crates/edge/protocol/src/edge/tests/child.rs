@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, PlanName, Timing};
+use poletop_plan::{NodeId, Timing, TreeName};
 use smallvec::smallvec;
 
-use crate::edge::{Channel, Child, Dated, Down, Header, Kind, Note, Post, Rhythm, Role};
+use crate::edge::{Channel, Child, Dated, Down, Header, Heard, Kind, Note, Post, Rhythm, Role};
 use crate::link::Sender;
 use crate::timing::{LATE, RETRY, TICK};
 use crate::{Frame, Instant, Stir};
@@ -15,7 +15,7 @@ use crate::{Frame, Instant, Stir};
 const HOP: Duration = Duration::from_millis(50);
 const STEP: Duration = Duration::from_millis(5);
 const SECOND: Duration = Duration::from_secs(1);
-const CHANNEL: Channel = Channel { plan: PlanName(1), child: 1 };
+const CHANNEL: Channel = Channel { tree: TreeName(1), child: 1 };
 
 #[derive(Clone, Copy, PartialEq)]
 enum Host {
@@ -237,6 +237,27 @@ fn fewest_hosts_tried(queue: Duration) -> usize {
 }
 
 #[test]
+fn it_asks_every_host_for_younger_readings_only_if_its_own_is_far_behind_one_that_it_refuses() {
+    let hosts_asked = |held_ticks: u32, refused_ticks: u32| {
+        let mut rig = Rig::new();
+        let came = rig.wire.now;
+        let heard = |rank: usize, ticks: u32| {
+            let frame = Arc::new(Frame::empty(1, came - TICK * ticks));
+            Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came }
+        };
+        rig.child.take(heard(0, held_ticks));
+        rig.child.ask_all_if_outrun(&heard(2, refused_ticks), came, &rig.wire);
+        let next = |ticks| Heard { frame: Arc::new(Frame::empty(2, came - TICK * ticks)), ..heard(0, ticks) };
+        assert!(rig.child.prefers(&next(held_ticks - 1), &rig.wire));
+        let takes_one_as_old = rig.child.prefers(&next(held_ticks), &rig.wire);
+        rig.run(TICK / 4);
+        let asked = BTreeSet::from_iter(rig.wire.sent.iter().filter(|it| it.2.awaits_ms.is_some()).map(|it| it.1));
+        (asked.len(), takes_one_as_old)
+    };
+    assert_eq!([hosts_asked(6, 3), hosts_asked(6, 5), hosts_asked(5, 1)], [(4, false), (0, true), (0, true)]);
+}
+
+#[test]
 fn a_long_link_carries_each_frame_to_every_host_and_one_that_may_be_full_is_spared() {
     let hop = Duration::from_millis(700);
     let [long, full] = [LATE * 2, LATE].map(|full_from| {
@@ -362,8 +383,22 @@ fn a_retiring_child_sends_only_while_it_is_called() {
     assert_eq!(rig.run(SECOND * 5), [0; 4]);
 }
 
+#[test]
+fn a_twin_that_was_idle_since_its_last_answer_tries_again_at_once() {
+    let mut rig = Rig::new();
+    rig.child = Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Aggregator, Timing::USUAL);
+    rig.run(SECOND * 5);
+    rig.child.set_retiring(true);
+    rig.run(SECOND * 5);
+    rig.hosts = [Host::Dead; 4];
+    rig.child.set_retiring(false);
+    rig.run(RETRY - STEP);
+    let tries = BTreeSet::from_iter(rig.wire.sent.iter().map(|(at, ..)| *at));
+    assert!(tries.len() > 1, "it waited as if it had long been asking in vain");
+}
+
 /// Has the first host say this, as if sent a second ago. Gives the oldest reading of the answer, if it would be held.
-fn hear_from_the_first(rig: &mut Rig, boot: u64, id: u64, age_ms: u16) -> Option<Instant> {
+fn hear_from_the_first(rig: &mut Rig, boot: u64, id: u64, age_ms: u32) -> Option<Instant> {
     let sender = Sender { id: NodeId(0), is_gateway: false, boot, sent: rig.wire.now - SECOND };
     let answer = Some(Dated { age_ms, frame: Arc::new(Frame::empty(id, Instant::NEVER)) });
     let heard = rig.child.hear(sender, Note::new(CHANNEL, Header::Down(Down::default()), answer), &rig.wire);

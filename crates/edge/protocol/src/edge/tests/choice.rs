@@ -9,8 +9,9 @@ use poletop_plan::NodeId;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::edge::{Favour, Heard};
+use crate::order::Proof;
 use crate::timing::TICK;
-use crate::{Frame, Instant};
+use crate::{Frame, Instant, Remote};
 
 const NO_GOING_BACK: &str = "it never goes back to a frame from before a change that it has held";
 const NO_LOSS: &str = "it gives up no gateway before its frame is late";
@@ -83,7 +84,9 @@ impl State {
             Changes::News => (count.into(), count.into()),
             Changes::Moves => (0, u16::from(count).wrapping_sub(2)),
         };
-        let frame = Arc::new(Frame { news, moves, missing, lacks, ..Frame::empty(id.into(), time(taken)) });
+        let proofs =
+            [Proof::of_a_gateway(Remote { controller: NodeId(rank as u64), boot: 1, number: id.into() }, None)].into();
+        let frame = Arc::new(Frame { news, moves, missing, lacks, proofs, ..Frame::empty(id.into(), time(taken)) });
         Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came: time(came) }
     }
 
@@ -236,7 +239,8 @@ fn each_flaw_breaks_its_property() {
         // Any other host wins a tie.
         (
             |held, new, favour, late| {
-                new.host != held.host && new.frame == held.frame || held.yields_to(new, favour, late)
+                let is_a_tie = Frame { proofs: held.frame.proofs.clone(), ..Frame::clone(&new.frame) } == *held.frame;
+                new.host != held.host && is_a_tie || held.yields_to(new, favour, late)
             },
             SETTLES,
         ),

@@ -1,0 +1,407 @@
+//! Programs that are deployed apart. What one team does leaves the others' programs, shadows, facts and states as they are.
+
+use poletop_keeper::{Answer, Change, Request, Ticket};
+use poletop_plan::{ProgramName, Revision};
+
+use crate::bench::{Cluster, seconds};
+use crate::operator::{CURTAIL, delete, deploy, grid_with, program, promote, put};
+use crate::restoring::restore;
+
+const SHARED: &str = "table bus(id; controller) at controller. table inverter(id; bus, rated_kw: number) at bus.
+    output limit(inverter; kw: number) at inverter take min. failsafe limit(I, 2) if inverter(I, _, _).";
+
+fn name(name: &str) -> ProgramName {
+    name.parse().unwrap()
+}
+
+/// It has one fact, `NAME_cap`, and otherwise allows so many kW.
+fn text(name: &str, kw: u32) -> String {
+    format!(
+        "program {name}. {SHARED} fact {name}_cap(inverter; kw: number) at inverter.
+        limit(I, {kw}) if inverter(I, _, _). limit(I, Kw) if {name}_cap(I, Kw)."
+    )
+}
+
+fn edition(name: &str, kw: u32) -> Change {
+    deploy(&format!("{name}-{kw}.rules"), &text(name, kw))
+}
+
+fn shadow(name: &str, kw: u32) -> Change {
+    Change::Shadow { program: program(&format!("{name}-{kw}.rules"), &text(name, kw)) }
+}
+
+fn roll_back(program: &str) -> Change {
+    Change::rollback_of(Some(name(program)), false, None)
+}
+
+fn another_grid() -> Change {
+    grid_with("note", |_| "id\n".to_owned())
+}
+
+impl Cluster {
+    /// `main`, `market` and `thermal`, as revisions 1 to 3.
+    fn of_three_teams() -> Cluster {
+        let mut cluster = Cluster::of(3);
+        cluster.save(edition("market", 4));
+        cluster.save(edition("thermal", 5));
+        cluster
+    }
+
+    fn files(&mut self) -> String {
+        Vec::from_iter(self.read().programs().in_force().map(|(.., text)| text.name.replace(".rules", ""))).join(" ")
+    }
+
+    fn has_a_note(&mut self) -> bool {
+        self.read().as_deployed().unwrap().1.sheets.contains_key("note")
+    }
+
+    fn try_within(&mut self, remit: &str, change: Change) -> Answer {
+        let (leader, ticket) = (self.settle(3), Ticket(self.requests.len() as u64));
+        let request = Request::unsigned(format!("<{ticket:?}>"), change);
+        self.requests.push(request.id.clone());
+        let request = Request { operator: "vpp".into(), remit: Some(remit.parse().unwrap()), ..request };
+        self.boards[leader].keeper.as_mut().unwrap().submit(ticket, request);
+        assert!(self.run_until(seconds(60), |cluster| cluster.answers.contains_key(&ticket)));
+        self.answers[&ticket].clone()
+    }
+}
+
+#[test]
+fn a_deploy_replaces_only_its_own_program_and_is_stale_only_by_that() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(edition("thermal", 6).based_on(Some(3)));
+    cluster.save(another_grid().based_on(Some(3)));
+    let last = cluster.save(edition("market", 3).based_on(Some(3)));
+    assert_eq!(cluster.files(), "curtail market-3 thermal-6");
+    cluster.assert_refuses(edition("market", 9).based_on(Some(3)), "market-3.rules is in force since revision 6");
+    cluster.assert_refuses(another_grid().based_on(Some(3)), "another deploy was saved meanwhile");
+
+    let parts = cluster.read().plan().unwrap().slices.into_iter().flat_map(|slice| slice.parts);
+    let newest = parts.filter(|part| part.revision == Revision(last)).map(|part| part.program.to_string());
+    assert_eq!(std::collections::BTreeSet::from_iter(newest), ["market".to_owned()].into());
+}
+
+#[test]
+fn each_program_has_its_own_rollback_however_often_the_others_are_deployed() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.assert_refuses(roll_back("market"), "poletop remove market");
+    cluster.assert_refuses(roll_back("markt"), "did you mean `market`");
+    cluster.save(edition("market", 3));
+    cluster.save(deploy("second.rules", &CURTAIL.replace("1.5", "2.5")));
+    (10..50).for_each(|kw| _ = cluster.save(edition("thermal", kw)));
+    cluster.save(another_grid());
+
+    cluster.save(roll_back("market"));
+    assert_eq!(cluster.files(), "second market-4 thermal-49");
+    cluster.save(Change::rollback(None));
+    assert_eq!((&*cluster.files(), cluster.has_a_note()), ("curtail market-4 thermal-49", true));
+    cluster.save(Change::rollback_of(None, true, None));
+    assert_eq!((&*cluster.files(), cluster.has_a_note()), ("curtail market-4 thermal-49", false));
+    cluster.save(roll_back("market"));
+    assert_eq!(cluster.files(), "curtail market-3 thermal-49");
+}
+
+#[test]
+fn each_program_has_its_own_shadow() {
+    let mut cluster = Cluster::of_three_teams();
+    for (name, kw) in [("market", 1), ("thermal", 2), ("backstop", 3)] {
+        cluster.save(shadow(name, kw));
+    }
+    cluster.assert_refuses(Change::Drop { program: None }, "main has no shadow");
+    cluster.save(Change::Drop { program: Some(name("thermal")) });
+    cluster.assert_refuses(promote(&text("thermal", 2)), "not the one that you named");
+    cluster.save(promote(&text("backstop", 3)));
+    assert_eq!(cluster.files(), "curtail backstop-3 market-4 thermal-5");
+    let now = cluster.read();
+    assert!(now.programs().shadows.keys().eq([&name("market")]));
+    let revisions = |program| Vec::from_iter(now.history().filter(|it| it.is_of(&name(program))).map(|it| it.revision));
+    assert_eq!(["main", "market", "thermal", "backstop"].map(revisions), [&[1][..], &[2, 4], &[3, 5, 7], &[6, 8]]);
+}
+
+#[test]
+fn a_removal_keeps_its_facts_for_a_rollback_and_the_last_program_stays() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(put("market_cap inverter=f1i0 kw=1"));
+    cluster.save(put("thermal_cap inverter=f1i0 kw=2"));
+    cluster.assert_refuses(Change::remove(name("market")), "since market would be removed");
+    cluster.save(Change::remove(name("market")).shelving(vec!["market_cap".into()]));
+    assert!(cluster.has("thermal_cap inverter=f1i0 kw=2") && !cluster.has("market_cap inverter=f1i0 kw=1"));
+    cluster.assert_refuses(Change::remove(name("market")), "no program `market` is in force");
+    cluster.save(roll_back("market"));
+    assert!(cluster.has("market_cap inverter=f1i0 kw=1"));
+
+    cluster.save(Change::remove(name("main")).shelving_all());
+    cluster.assert_refuses(Change::rollback(None), "say which program with --program: market, thermal");
+    cluster.save(Change::remove(name("market")).shelving_all());
+    cluster.assert_refuses(Change::remove(name("thermal")).shelving_all(), "the only program");
+}
+
+#[test]
+fn a_fact_that_another_program_takes_over_loses_no_effect_by_a_removal() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(put("market_cap inverter=f1i0 kw=1"));
+    cluster.save(deploy("trading.rules", &text("market", 4).replace("program market", "program trading")));
+    cluster.save(Change::remove(name("market")));
+    assert!(cluster.has("market_cap inverter=f1i0 kw=1"));
+}
+
+#[test]
+fn a_fact_that_one_of_two_programs_gives_up_loses_only_part_of_its_effect() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(put("market_cap inverter=f1i0 kw=1"));
+    cluster.save(deploy("trading.rules", &text("market", 4).replace("program market", "program trading")));
+    cluster.assert_refuses(edition("trading", 4), "would lose part of its effect, since in trading, ");
+}
+
+#[test]
+fn a_change_that_any_program_refuses_is_refused() {
+    let mut cluster = Cluster::of_three_teams();
+    let clash = text("market", 4) + " fact thermal_cap(inverter; amps: number) at inverter.";
+    for file in ["thermal-5.rules", "clash.rules"] {
+        cluster.assert_refuses(deploy("clash.rules", &clash), file);
+        cluster.assert_refuses(Change::Shadow { program: program("clash.rules", &clash) }, file);
+    }
+    cluster.save(another_grid());
+    cluster.save(deploy("noted.rules", &(text("thermal", 5) + " table note(id) everywhere.")));
+    cluster.assert_refuses(Change::rollback_of(None, true, None), "note");
+    assert_eq!(cluster.files(), "curtail market-4 noted");
+}
+
+#[test]
+fn a_program_that_reads_back_the_limit_is_warned_of_once() {
+    let mut cluster = Cluster::of(3);
+    let mut warns = |kw| match cluster.try_change(edition("market", kw)) {
+        Some(Answer::Saved { warnings, .. }) => warnings.contains("`main` reads back `limit`"),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!([warns(4), warns(3)], [true, false]);
+}
+
+#[test]
+fn only_a_programs_own_deploy_drops_its_kept_state() {
+    let mut cluster = Cluster::of(3);
+    let latching = |name: &str| {
+        let latch = "state latch(inverter; on: 0..1 starts 0) at inverter kept. next latch(I, 1) if inverter(I, _, _).";
+        deploy("latching.rules", &format!("{} {latch} limit(I, 1) if latch(I, 1).", text(name, 4)))
+    };
+    let drops = |cluster: &mut Cluster| {
+        cluster.settle(3);
+        cluster.read().slices().unwrap()[0].open().unwrap().drops.iter().count()
+    };
+    cluster.save(latching("market"));
+    cluster.save(latching("thermal"));
+    cluster.save(deploy("second.rules", &CURTAIL.replace("1.5", "2.5")));
+    assert_eq!(drops(&mut cluster), 0);
+    cluster.save(Change::remove(name("market")));
+    assert_eq!(drops(&mut cluster), 1);
+}
+
+#[test]
+fn a_restore_brings_back_every_program_and_shadow_and_no_other() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(edition("market", 3));
+    cluster.save(shadow("thermal", 1));
+    let backup = cluster.backup();
+    cluster.save(Change::remove(name("thermal")));
+    cluster.save(edition("backstop", 2));
+    for are_disks_lost in [false, true] {
+        if are_disks_lost {
+            cluster.lose_every_disk(seconds(1));
+        }
+        cluster.save(crate::restoring::restore(&backup));
+        assert_eq!(cluster.files(), "curtail market-3 thermal-5");
+        cluster.save(promote(&text("thermal", 1)));
+        cluster.save(Change::rollback_of(Some(name("market")), false, Some(3)));
+        assert_eq!(cluster.files(), "curtail market-4 thermal-1");
+    }
+}
+
+#[test]
+fn a_limited_key_changes_only_what_it_names_and_can_stop() {
+    const REMIT: &str = "program:market,fact:market_cap";
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(put("thermal_cap inverter=f1i0 kw=2"));
+    cluster.save(shadow("thermal", 1));
+    cluster.save(another_grid());
+    let (backup, with_a_grid) = (cluster.backup(), Some(&crate::operator::grid()));
+    let (at_most, at_least, on, for_s, shelve) = (None, Some("9".into()), Vec::new(), None, Vec::new());
+    let (output, reason) = ("limit".into(), "trade".into());
+    let beyond = [
+        edition("thermal", 9),
+        deploy("curtail.rules", CURTAIL),
+        edition("backstop", 9),
+        edition("market", 9).insisting(true),
+        Change::deploy(Some(program("market.rules", &text("market", 9))), with_a_grid),
+        Change::patch_grid([("inverter".into(), "id,rated_kw\nf1i0,9\n".into())].into(), [].into()),
+        shadow("thermal", 9),
+        promote(&text("thermal", 1)),
+        Change::Drop { program: Some(name("thermal")) },
+        Change::rollback(None),
+        roll_back("thermal"),
+        Change::rollback_of(Some(name("market")), true, None),
+        Change::remove(name("thermal")),
+        crate::restoring::restore(&backup),
+        put("thermal_cap inverter=f1i0 kw=9"),
+        delete("thermal_cap inverter=f1i0"),
+        Change::PutFile {
+            relation: "ceiling".into(),
+            name: "a.csv".into(),
+            text: "feeder,pu\nf1,1.1".into(),
+            for_s: None,
+        },
+        Change::ClearSchedule { relation: "market_cap".into() },
+        Change::Override { name: "up".into(), output, at_most, at_least, on, for_s, reason, shelve },
+        Change::lift("stop", true),
+        Change::RevokeOperator { operator: "operator".into() },
+        Change::Revoke { controller: "p1".into() },
+    ];
+    let before = cluster.read().revision;
+    for change in beyond {
+        let (what, answer) = (change.to_string(), cluster.try_within(REMIT, change.shelving_all()));
+        assert!(
+            matches!(&answer, Answer::Refused { reason } if reason.contains("is limited to")),
+            "{what}: {answer:?}"
+        );
+    }
+    assert_eq!(cluster.read().revision, before);
+
+    let own = [
+        edition("market", 3),
+        put("market_cap inverter=f1i0 kw=1"),
+        delete("market_cap inverter=f1i0"),
+        shadow("market", 2),
+        promote(&text("market", 2)),
+        Change::remove(name("market")),
+        Change::rollback_of(Some(name("market")), false, Some(2)),
+        Change::Stop { reason: "a fire".into() },
+        Change::lift("stop", false),
+    ];
+    for change in own {
+        let (what, answer) = (change.to_string(), cluster.try_within(REMIT, change));
+        assert!(matches!(answer, Answer::Saved { .. }), "{what}: {answer:?}");
+    }
+    assert_eq!((&*cluster.files(), cluster.has_a_note()), ("curtail market-4 thermal-5", true));
+}
+
+#[test]
+fn a_key_that_is_limited_to_the_only_program_cannot_roll_the_grid_back_with_it() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("second.rules", &CURTAIL.replace("1.5", "2.5")));
+    cluster.save(another_grid());
+    let answer = cluster.try_within("program:main", Change::rollback(Some(1)));
+    assert!(matches!(&answer, Answer::Refused { reason } if reason.contains("the grid model")), "{answer:?}");
+    assert!(matches!(cluster.try_within("program:main", roll_back("main")), Answer::Saved { .. }));
+    assert_eq!((&*cluster.files(), cluster.has_a_note()), ("curtail", true));
+}
+
+#[test]
+fn a_limited_key_cannot_change_which_feeder_a_device_is_on() {
+    let mut cluster = Cluster::of_three_teams();
+    let moved = text("market", 4)
+        + " table feeder(id; controller) at controller. view on(bus, feeder) topology. on(B, \"f1\") if bus(B, _).";
+    let answer = cluster.try_within("program:market", deploy("moved.rules", &moved));
+    assert!(matches!(&answer, Answer::Refused { reason } if reason.contains("`topology`")), "{answer:?}");
+    cluster.save(deploy("moved.rules", &moved));
+    let answer = cluster.try_within("program:market", deploy("lower.rules", &moved.replace("(I, 4)", "(I, 3)")));
+    assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+}
+
+#[test]
+fn programs_change_a_declaration_that_they_share_in_one_deploy() {
+    let mut cluster = Cluster::of(3);
+    let sharing = |name: &str, ty: &str| {
+        program(&format!("{name}.rules"), &format!("{} fact price(; cents: {ty}) everywhere.", text(name, 4)))
+    };
+    let both = |ty| Change::deploy_all(vec![sharing("market", ty), sharing("thermal", ty)], None);
+    cluster.save(both("number"));
+    cluster
+        .assert_refuses(Change::deploy(Some(sharing("market", "0..99")), None), "declare the fact `price` differently");
+    let answer = cluster.try_within("program:market", both("0..99"));
+    assert!(matches!(&answer, Answer::Refused { reason } if reason.contains("the program thermal")), "{answer:?}");
+    cluster.save(both("0..99"));
+    assert_eq!(cluster.history()[2], "[market, thermal] deploy market.rules and thermal.rules");
+    cluster.assert_refuses(Change::deploy_all(vec![sharing("market", "0..99"); 2], None), "two of these");
+}
+
+#[test]
+fn a_device_that_loses_its_last_claim_stays_in_the_plan_at_its_failsafe() {
+    let mut cluster = Cluster::of(3);
+    let enrolled = text("market", 4).replace("(I, 2) if inverter(I, _, _)", "(I, 2) if enrolled(I)");
+    cluster.save(deploy("market.rules", &format!("{enrolled} fact enrolled(inverter) at inverter.")));
+    cluster.save(put("enrolled inverter=f1i0"));
+    cluster.save(put("enrolled inverter=f1i1"));
+    let left = |cluster: &mut Cluster| {
+        cluster.settle(3);
+        let slices = cluster.plans.values().next_back().unwrap().iter().map(|it| it.open().unwrap());
+        let dropped = slices.flat_map(|it| it.dropped.into_values().flatten());
+        let each = dropped
+            .map(|it| (it.output.device.id.to_string(), (it.output.kind.failsafe().unwrap().to_f64(), it.since.0)));
+        let all = std::collections::BTreeMap::from_iter(each);
+        ["f1i0", "f1i1", "f1i2"].map(|id| all.get(id).copied())
+    };
+    let removal = Change::remove(name("main")).shelving_all();
+    cluster.assert_refuses(removal.clone(), "--leave limit=unwritten");
+    let removed = cluster.save(removal.leaving([("limit".into(), "unwritten".into())].into()));
+    assert_eq!(left(&mut cluster), [None, None, Some((1.5, removed))]);
+
+    let answer = cluster.try_change(delete("enrolled inverter=f1i0"));
+    assert!(
+        matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("f1i0, for one")),
+        "{answer:?}"
+    );
+    cluster.save(edition("market", 3).shelving_all());
+    assert_eq!(left(&mut cluster), [None; 3]);
+    cluster.save(roll_back("market").leaving([("*".into(), "unwritten".into())].into()));
+    let back = cluster.save(crate::operator::put_for("enrolled inverter=f1i2", Some(5))) - 1;
+    assert_eq!(left(&mut cluster), [Some((2.0, back)), None, None]);
+    cluster.run_for(seconds(6));
+    assert_eq!(left(&mut cluster), [Some((2.0, back)), None, Some((2.0, back + 2))]);
+
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert_eq!(left(&mut cluster), [Some((2.0, back)), None, Some((2.0, back + 2))]);
+}
+
+#[test]
+fn a_stop_holds_a_shared_output_at_the_tightest_of_its_failsafes() {
+    let mut cluster = Cluster::of(3);
+    let storing = |name: &str, failsafe: u32| {
+        let rules =
+            format!("failsafe discharge(I, {failsafe}) if inverter(I, _, _). discharge(I, 9) if inverter(I, _, _).");
+        deploy(
+            "storing.rules",
+            &format!("{} output discharge(inverter; kw: number) at inverter take min. {rules}", text(name, 4)),
+        )
+    };
+    cluster.save(storing("market", 0));
+    cluster.save(storing("thermal", 2));
+    cluster.save(Change::Stop { reason: "a fire".into() });
+    cluster.save(storing("thermal", 3));
+    cluster.assert_refuses(storing("market", 1), "would move it to 1");
+    cluster.assert_refuses(Change::remove(name("market")), "would move it to 3");
+}
+
+#[test]
+fn after_two_restores_a_rollback_gives_the_program_of_the_revision_named() {
+    let mut cluster = Cluster::of_three_teams();
+    let monday = cluster.backup();
+    let wanted = cluster.save(edition("market", 6));
+    let removed = cluster.save(Change::remove(name("thermal")));
+    cluster.save(edition("market", 7));
+    cluster.save(edition("storm", 8));
+    let tuesday = cluster.backup();
+    cluster.lose_every_disk(seconds(1));
+    let first_restore = cluster.save(restore(&monday));
+    cluster.save(restore(&tuesday));
+    assert_eq!(cluster.files(), "curtail market-7 storm-8");
+    for (program, to, files) in [
+        ("market", wanted, "curtail market-6 storm-8"),
+        ("market", first_restore, "curtail market-4 storm-8"),
+        ("thermal", first_restore, "curtail market-4 storm-8 thermal-5"),
+        ("thermal", removed, "curtail market-4 storm-8"),
+        ("storm", first_restore, "curtail market-4"),
+    ] {
+        cluster.save(Change::rollback_of(Some(name(program)), false, Some(to)));
+        assert_eq!(cluster.files(), files, "{program} to {to}");
+    }
+}

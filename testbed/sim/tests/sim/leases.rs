@@ -1,0 +1,164 @@
+//! A declared lease and pace save bytes, and make nothing else slower.
+
+use poletop_language::Attachment;
+use poletop_record::{Source, Write};
+use poletop_scenario::{Fault, Happening, PlantEvent, Quantity};
+
+use crate::field::{with_fault, with_fault_at};
+use crate::outcome::Outcome;
+use crate::stage::{KILL, Stage, named, seconds};
+use crate::states::{cuts, swell, village};
+
+const CUT_IF_HOT: &str = "limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I).";
+
+/// On a flat tree, behind a NAT that forgets in 30 s.
+fn declaring(timing: &str, stage: Stage) -> Stage {
+    let mut stage = stage.attached(Attachment::Standard);
+    stage.0.program.text += timing;
+    stage.0.gateways.nat = Some(seconds(30.0));
+    stage
+}
+
+/// Every promise must be kept, but the run is too short for a long lease to converge.
+fn play(stage: Stage) -> Outcome {
+    Outcome::with_nothing_to_converge(&stage.0, Default::default())
+}
+
+/// Of the median gateway, with headers. The village has a few with no work.
+fn bytes_a_second(outcome: &Outcome) -> f64 {
+    let (record, verdict) = (&outcome.record, &outcome.verdict);
+    poletop_record::Report::new(record, verdict.violations, verdict.checked).gateway_bytes_per_s.spread.median.unwrap()
+}
+
+#[test]
+fn a_calm_gateway_fits_a_small_data_plan() {
+    for (timing, length, most) in [("lease 10 s.", 100.0, 40.0), ("lease 60 s.", 270.0, 19.0)] {
+        let mut stage = declaring(timing, Stage::village("curtail", length));
+        stage.0.sun = 0.1;
+        let outcome = play(stage);
+        outcome.assert_no_failsafe();
+        assert!(bytes_a_second(&outcome) <= most, "{timing} {}", bytes_a_second(&outcome));
+    }
+}
+
+#[test]
+fn a_busy_gateway_pays_one_exchange_and_one_write_for_each_pace() {
+    let rules = "limit(I, 100 * V - 100) if inverter(I, B), bus(B, F, _), peak(F, V), voltage(B, _).";
+    let mut stage = declaring("lease 60 s. pace 2 s.", village(rules, 60.0));
+    stage.0.devices.noise_pu = 0.005;
+    let outcome = play(stage);
+    let writes = Vec::from_iter(outcome.writes("limit", "f1i1").map(|write| outcome.seconds(write.at)));
+    assert!(writes.len() >= 25 && writes.windows(2).all(|two| two[1] - two[0] > 1.79), "{writes:?}");
+    assert!(bytes_a_second(&outcome) < 125.0, "{}", bytes_a_second(&outcome));
+}
+
+/// A droop has no comparison. The first swell is a leap, and the second is not, since there has just been one as large.
+#[test]
+fn a_leap_and_the_first_move_after_a_rest_wait_for_no_pace() {
+    let rules = "limit(I, 5 * clamp((1.25 - V) / 0.05, 0, 1)) if inverter(I, B), bus(B, F, _), peak(F, V).";
+    let mut stage = declaring("lease 60 s. pace 10 s.", village(rules, 40.0));
+    swell(&mut stage, 4.0, 2.0);
+    swell(&mut stage, 37.0, 2.0);
+    let outcome = play(stage);
+    for inverter in outcome.inverters("feeder", "f1") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [4.0..4.4, 37.0..37.6]), "{:?}", cuts(&outcome, inverter));
+    }
+}
+
+#[test]
+fn a_deploy_waits_for_no_pace() {
+    let timing = "lease 60 s. pace 15 s.";
+    let program = |rules| declaring(timing, village(rules, 0.0)).0.program;
+    let stage = declaring(timing, village(CUT_IF_HOT, 12.0));
+    let outcome = play(stage.deploy(3.0, program("limit(I, 0) if inverter(I, _). limit(I, 0) if hot(I).")));
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("feeder", "f1") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [3.0..4.5]), "{:?}", cuts(&outcome, inverter));
+    }
+}
+
+#[test]
+fn news_is_as_quick_long_after_the_last_beat_and_with_the_first_host_dead() {
+    for timing in ["lease 60 s. pace 2 s.", "lease 1 h. pace 1 min."] {
+        let mut stage = declaring(timing, village(CUT_IF_HOT, 42.0));
+        let first_host = stage.hosts_of("bus/f1b5").swap_remove(0);
+        swell(&mut stage, 35.0, 3.0);
+        let outcome = play(stage.fault(20.0, KILL, named(&[first_host]), 20.0));
+        outcome.assert_no_failsafe();
+        for inverter in outcome.inverters("feeder", "f1") {
+            assert!(matches!(cuts(&outcome, inverter)[..], [35.0..35.4]), "{timing} {:?}", cuts(&outcome, inverter));
+        }
+    }
+}
+
+/// Another gateway of its feeder is dead throughout, so no answer is younger than the new start's sessions.
+#[test]
+fn a_restart_under_a_running_lease_renews_the_value_in_force() {
+    let stage = with_fault_at("f1b2", declaring("lease 60 s.", village(CUT_IF_HOT, 30.0)), 5.0, KILL, 30.0);
+    let mut stage = with_fault(stage, 10.0, KILL, 3.0);
+    swell(&mut stage, 20.0, 3.0);
+    let outcome = play(stage);
+    outcome.assert_no_failsafe();
+    assert!(matches!(cuts(&outcome, "f1i1")[..], [20.0..20.4]), "{:?}", cuts(&outcome, "f1i1"));
+    assert_eq!(outcome.record.plant.obedience.resumptions.iter().filter(|it| &*it.1 == "f1i1").count(), 1);
+}
+
+/// The first atom is its own gateway's, and the second the feeder's.
+#[test]
+fn a_timer_misses_no_dip_and_ends_on_time() {
+    for atom in ["high(I)", "hot(I)"] {
+        let rules = format!(
+            "high(I) if inverter(I, B), voltage(B, V), V > 1.2.
+            limit(I, 5) if inverter(I, _). limit(I, 0) if {atom} for 12 s."
+        );
+        let mut stage = declaring("lease 60 s. pace 2 s.", village(&rules, 32.0));
+        swell(&mut stage, 3.0, 10.0);
+        swell(&mut stage, 13.3, 30.0);
+        let outcome = play(stage);
+        assert!(matches!(cuts(&outcome, "f1i1")[..], [25.0..26.3]), "{atom}: {:?}", cuts(&outcome, "f1i1"));
+    }
+}
+
+/// Each jump needs readings from after the last.
+#[test]
+fn a_dead_gateway_holds_no_state_up_for_a_whole_lease() {
+    let rules = "state latch(inverter; on: 0..1 starts 0) at inverter.
+        next latch(I, 1) if hot(I). next latch(I, 0) if inverter(I, _), not hot(I).
+        limit(I, 5 - 5 * On) if latch(I, On).";
+    let mut stage = declaring("lease 60 s.", village(rules, 25.0));
+    stage.0.program.text = stage.0.program.text.replace("pu: number) at bus.", "pu: number) at bus optional.");
+    swell(&mut stage, 8.0, 6.0);
+    let outcome = play(with_fault_at("f1b2", stage, 5.0, Fault::Pause, 30.0));
+    let is_release = |write: &&Write| write.source == Source::Rule && write.value.to_f64() == 5.0;
+    let released = outcome.writes("limit", "f1i1").find(is_release).map(|write| outcome.seconds(write.at));
+    assert!(matches!(released, Some(14.0..15.0)), "{released:?}");
+}
+
+/// No setpoint depends on the power until the voltage is high.
+#[test]
+fn the_first_cut_after_a_cloud_rests_on_the_present_power() {
+    let rules = "input power(inverter; kw: number) at inverter.
+        total(F, sum P) if power(I, P), inverter(I, B), bus(B, F, _).
+        limit(I, 500) if inverter(I, _).
+        limit(I, Kw) if hot(I), inverter(I, B), bus(B, F, _), total(F, Kw).";
+    let mut stage = declaring("lease 60 s.", village(rules, 22.0));
+    let cloud = PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: 0.3, over: seconds(3.0) };
+    stage.0.add(seconds(12.0), Happening::Plant(cloud));
+    swell(&mut stage, 18.0, 4.0);
+    let outcome = play(stage);
+    let limits = Vec::from_iter(outcome.writes("limit", "f1i1").map(|write| write.value.to_f64()));
+    let settled = limits.iter().copied().fold(f64::MAX, f64::min);
+    assert!(limits[0] < 1.1 * settled, "{limits:?}");
+}
+
+/// No twin is left that has a session with any gateway.
+#[test]
+fn news_is_as_quick_once_every_controller_has_restarted() {
+    let mut stage = declaring("lease 60 s.", village(CUT_IF_HOT, 18.0));
+    swell(&mut stage, 13.0, 3.0);
+    let outcome = play(stage.fault(10.0, KILL, poletop_scenario::Who::All, 0.1));
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("feeder", "f1") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [13.0..13.4]), "{:?}", cuts(&outcome, inverter));
+    }
+}
