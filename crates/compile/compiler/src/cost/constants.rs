@@ -35,14 +35,17 @@ pub const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
 pub const LEASE_FOR_WIDE_SCOPES_S: u64 = 10;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
 pub const PACKET_OVERHEAD_BYTES: f64 = 54.0;
-/// What a frame between sites may add while hosts take turns, to prove that it has no older reading than theirs.
+/// What a frame between sites adds to prove that it has no older reading than the last, and what it may while hosts take turns.
+pub const PROOF_BYTES: f64 = 16.0;
 pub const MOST_PROOF_BYTES: f64 = 65.0;
 /// What a mirror costs beyond its rows, and each frame in it, and the choice that it tells of.
 pub const MIRROR_OVERHEAD_BYTES: f64 = 62.0;
 pub const MIRRORED_FRAME_BYTES: f64 = 21.0;
 pub const CHOICE_BYTES: f64 = 12.0;
 pub const CHOICE_BYTES_PER_CHILD: f64 = 3.0;
-pub const COURSE_BYTES_PER_CHILD: f64 = 8.0;
+/// What the mark in each batch costs while one host is at work, and what it adds for each child while several are.
+pub const MARK_BYTES: f64 = 12.0;
+pub const MARK_BYTES_PER_CHILD: f64 = 8.0;
 /// A host sends its twins a batch this often, while frames keep coming.
 pub const MIRRORS_PER_S: f64 = 10.0;
 /// How much of a link the mirrors of its own site may take, under an ordinary program.

@@ -2,9 +2,9 @@
 
 use super::cadence::Cadence;
 use super::constants::{
-    CALM_MIRRORED_SHARE, CALM_SHARE, CHOICE_BYTES, CHOICE_BYTES_PER_CHILD, COURSE_BYTES_PER_CHILD, FRAMES_PER_S,
-    MIRROR_OVERHEAD_BYTES, MIRRORED_FRAME_BYTES, MIRRORS_PER_S, MOST_DOWN_PER_S, MOST_MIRRORED_PER_S, MOST_PROOF_BYTES,
-    MOST_UP_PER_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES,
+    CALM_MIRRORED_SHARE, CALM_SHARE, CHOICE_BYTES, CHOICE_BYTES_PER_CHILD, FRAMES_PER_S, MARK_BYTES,
+    MARK_BYTES_PER_CHILD, MIRROR_OVERHEAD_BYTES, MIRRORED_FRAME_BYTES, MIRRORS_PER_S, MOST_DOWN_PER_S,
+    MOST_MIRRORED_PER_S, MOST_PROOF_BYTES, MOST_UP_PER_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, PROOF_BYTES,
 };
 use crate::layout::FrameSize;
 use crate::place::Pass;
@@ -54,8 +54,13 @@ impl Flow {
     }
 
     pub fn between_sites(frame: FrameSize, pass: Pass, per_s: f64) -> Flow {
-        let largest = FrameSize { most_bytes: frame.most_bytes + MOST_PROOF_BYTES, ..frame };
-        Flow { ceiling_bytes: Flow::of_edge(largest, pass, per_s).ceiling_bytes, ..Flow::of_edge(frame, pass, per_s) }
+        let with = |bytes| FrameSize {
+            likely_bytes: frame.likely_bytes + bytes,
+            most_bytes: frame.most_bytes + bytes,
+            ..frame
+        };
+        let ceiling_bytes = Flow::of_edge(with(MOST_PROOF_BYTES), pass, per_s).ceiling_bytes;
+        Flow { ceiling_bytes, ..Flow::of_edge(with(PROOF_BYTES), pass, per_s) }
     }
 
     /// From a host to one twin. `heard` has each child's frame, and how often that host usually gets it. A part with a
@@ -68,12 +73,12 @@ impl Flow {
         let total = |each: fn(FrameSize, f64) -> (f64, f64)| {
             let frames = heard.iter().map(|&(frame, per_s)| each(frame, per_s));
             let bytes: f64 = frames.map(|(bytes, per_s)| per_s * (MIRRORED_FRAME_BYTES + bytes)).sum();
-            bytes + batches(bytes) * MIRROR_OVERHEAD_BYTES + choices_per_s * choice
+            bytes + batches(bytes) * (MIRROR_OVERHEAD_BYTES + MARK_BYTES) + choices_per_s * choice
         };
         let bytes = total(|frame, per_s| (frame.likely_bytes, per_s));
-        // The course of each is told with it, and again in a batch that may have nothing else.
-        let courses = MIRROR_OVERHEAD_BYTES + 2.0 * (MOST_PROOF_BYTES + COURSE_BYTES_PER_CHILD * heard.len() as f64);
-        let most_choices = if has_parent { MOST_UP_PER_S * (choice + courses) } else { 0.0 };
+        // The mark of each is listed with it, and again in a batch that may have nothing else.
+        let marks = MIRROR_OVERHEAD_BYTES + 2.0 * (MOST_PROOF_BYTES + MARK_BYTES_PER_CHILD * heard.len() as f64);
+        let most_choices = if has_parent { MOST_UP_PER_S * (choice + marks) } else { 0.0 };
         Flow {
             packets: batches(bytes) + choices_per_s,
             bytes,

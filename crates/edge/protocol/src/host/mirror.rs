@@ -140,6 +140,8 @@ pub struct Outbox {
     pub called: BTreeSet<u32>,
     /// Those that have given a sign of life since then, and no frame.
     pub living: BTreeSet<u32>,
+    /// Those that have replied to this host alone since its last choice.
+    pub replies: BTreeSet<usize>,
     pub due: Instant,
 }
 
@@ -150,6 +152,7 @@ impl Outbox {
             rows: vec![(false, Instant::LONG_AGO); children],
             called: BTreeSet::new(),
             living: BTreeSet::new(),
+            replies: BTreeSet::new(),
             due: Instant::NEVER,
         }
     }
