@@ -6,7 +6,7 @@ by these numbers. A *probe* is a program whose setpoints spell out the readings,
 
 The last column says what checks each promise. `run` with a schedule and `rest` with a case are in [`testbed/checks/outside`](../testbed/checks/outside/README.md),
 and `control-room` is beside that. All three use real processes. Any other name is a test that `scripts/test` runs. A check does not mean that the promise
-always holds: [the known issues](../README.md#known-issues) say where it does not.
+always holds: [the known issues](../docs/known-issues.md) say where it does not.
 
 ## The brief, in its own words
 
