@@ -10,7 +10,6 @@ These still ask less than they did.
 
 | change | what it lets through | what would make it as strict |
 | --- | --- | --- |
-| `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` has become a known issue. | It allowed no such fail-safe in 120 draws, and passed at `1dd232bf`. It now allows three. Today's build had one, and the earlier build none in 360 other draws, so it may be a regression. | Play the same draws on both builds, and cure any difference. |
 | The half of `explain_foretells_the_busiest_boards_bytes…` with `local` gateways has become a known issue. | 1.7 times on the mean, where one draw had to be within 1.5. [The cause is known](bugs/explain-leaves-out-the-proofs-of-order.md). | Count the proofs in the cost model. |
 | A lifted stop can come back after 64 later ones, until a leader hears of it. | Any node used to end it after a hundred. It now has a known issue. | End it with no leader. |
 
@@ -163,3 +162,11 @@ Their author wrote these rows.
 | The judge of duplicates, and the outside check's, accept a write of the same value from a later start of its gateway, if it is marked as perhaps in force. A second reader has read this. | It is accepted only under a lease of over 2 s. Such a write renews a lease that outlasted the restart. |
 | The outside check takes `--lease`. Its lulls and pauses grow with that, and it has a new check, `upgraded`, with a forgery. | At the default they are as they were. |
 | Unit tests follow the new names and types of `Span`, `Lease` and the longest lease. | They assert the same. |
+
+## Two known issues that went, and draws side by side
+
+| change | is it as strict? |
+| --- | --- |
+| `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` had become a known issue, and is a plain test again. | It has the 120 draws and the assertion of `1dd232bf`. |
+| `gateways_that_go_dark_together_under_a_hub_cost_the_others_no_failsafe` is a plain test for the first time. | It allows no bystander's fail-safe in 40 draws. The known issue allowed 20 in each. |
+| `Issue::is_on_average` and two long tests play their draws side by side. | The draws and the bounds are the same, and so are the draws that count. |

@@ -7,6 +7,10 @@
 //! poletop_known::Issue { measure: "seconds to start", right: 10.0, worst: 25.0 }.is(seconds);
 //! ```
 
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use rayon::prelude::*;
+
 pub struct Issue {
     /// What is counted. More is worse.
     pub measure: &'static str,
@@ -36,11 +40,22 @@ impl Issue {
 
     /// For a bug that needs luck. This plays the `fewest` draws, and then more until one shows it. The bound is on their mean, so it
     /// holds both how often the bug shows and how badly.
+    ///
+    /// Draws are played side by side. Those after the last that is needed do not count, so the number of cores changes nothing.
     #[track_caller]
-    pub fn is_on_average(&self, fewest: usize, draws: impl IntoIterator<Item = f64>) {
+    pub fn is_on_average<Draw: Send>(
+        &self,
+        fewest: usize,
+        draws: impl IntoIterator<Item = Draw>,
+        measure: impl Fn(Draw) -> f64 + Sync,
+    ) {
+        let mut draws = draws.into_iter();
+        let batches = std::iter::once(fewest).chain(std::iter::repeat(rayon::current_num_threads()));
+        let batches = batches.map(|size| Vec::from_iter(draws.by_ref().take(size))).take_while(|it| !it.is_empty());
+        let play = |draw| catch_unwind(AssertUnwindSafe(|| measure(draw)));
         let mut found = Vec::new();
-        for draw in draws {
-            found.push(draw.max(self.right));
+        for played in batches.flat_map(|batch| batch.into_par_iter().map(play).collect::<Vec<_>>()) {
+            found.push(played.unwrap_or_else(|panic| resume_unwind(panic)).max(self.right));
             if found.len() >= fewest && found.iter().any(|&it| it > self.right) {
                 break;
             }
@@ -52,6 +67,8 @@ impl Issue {
 
 #[cfg(test)]
 mod tests {
+    use std::convert::identity;
+
     use super::Issue;
 
     const LATE: Issue = Issue { measure: "late writes", right: 1.0, worst: 3.0 };
@@ -68,9 +85,15 @@ mod tests {
 
     #[test]
     fn draws_go_on_until_one_shows_it_and_their_mean_is_bounded() {
-        assert!(!fails(|| LATE.is_on_average(2, [0.0, 1.0, 7.0, 99.0])));
-        assert!(fails(|| LATE.is_on_average(2, [0.0, 1.0, 7.1])));
-        assert!(fails(|| LATE.is_on_average(2, [2.0, 5.0])));
-        assert!(fails(|| LATE.is_on_average(2, [1.0; 9])) && fails(|| LATE.is_on_average(2, [])));
+        assert!(!fails(|| LATE.is_on_average(2, [0.0, 1.0, 7.0, 99.0], identity)));
+        assert!(fails(|| LATE.is_on_average(2, [0.0, 1.0, 7.1], identity)));
+        assert!(fails(|| LATE.is_on_average(2, [2.0, 5.0], identity)));
+        assert!(fails(|| LATE.is_on_average(2, [1.0; 9], identity)) && fails(|| LATE.is_on_average(2, [], identity)));
+    }
+
+    #[test]
+    fn a_draw_that_panics_counts_only_if_it_is_needed() {
+        assert!(!fails(|| LATE.is_on_average(1, [Some(0.0), Some(3.0), None], Option::unwrap)));
+        assert!(fails(|| LATE.is_on_average(1, [Some(0.0), None, Some(3.0)], Option::unwrap)));
     }
 }

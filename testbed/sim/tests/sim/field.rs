@@ -2,6 +2,7 @@
 
 use poletop_record::Source;
 use poletop_scenario::{Conditions, ConditionsChange, Disk, Fault, Happening, PlantEvent, Request, Who, WrongBands};
+use rayon::prelude::*;
 
 use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
 
@@ -170,19 +171,11 @@ fn judged(Stage(scenario): Stage) -> (poletop_record::Record, poletop_verify::Ve
 }
 
 #[test]
-fn known_issue_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
-    let draws = Vec::from_iter(still(Stage::village("probe", 60.0), Conditions::HARSH).draws(600));
-    let relapses =
-        |it: &&Stage| judged(Stage(it.0.clone())).1.examples.iter().any(|it| it.what.contains("(failsafe) until"));
-    let count = |batch: &[Stage]| {
-        std::thread::scope(|threads| {
-            let each = batch.chunks(10).map(|some| threads.spawn(move || some.iter().filter(relapses).count()));
-            Vec::from_iter(each).into_iter().map(|thread| thread.join().unwrap() as f64).sum()
-        })
-    };
-    let issue =
-        poletop_known::Issue { measure: "draws in 120 with a fail-safe that no loss excuses", right: 0.0, worst: 3.0 };
-    issue.is_on_average(1, draws.chunks(120).map(count));
+fn only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
+    still(Stage::village("probe", 60.0), Conditions::HARSH).draws(120).par_bridge().for_each(|stage| {
+        let (seed, misses) = (stage.0.seed, judged(stage).1.examples);
+        assert_eq!(misses.iter().find(|it| it.what.contains("(failsafe) until")), None, "draw {seed}");
+    });
 }
 
 /// The program can do without some readings, and each inverter's limit depends on all of them.
@@ -194,8 +187,8 @@ fn backstop(length: f64) -> Stage {
 
 /// Runs of loss may excuse a short value or a fail-safe, but together for no more time than the benchmark allows on harsh links.
 fn assert_no_value_is_short(links: Conditions, draws: u64) {
-    let (mut wrong_s, mut all_s) = (0.0, 0.0);
-    for (record, verdict) in still(backstop(60.0), links).draws(draws).map(judged) {
+    let draws = still(backstop(60.0), links).draws(draws).par_bridge().map(judged).map(|(record, verdict)| {
+        let (mut wrong_s, mut all_s) = (0.0, 0.0);
         assert_eq!(verdict.violations.omission, 0, "{verdict}");
         assert_eq!(verdict.examples.iter().find(|it| it.what.contains("(rule) until")), None);
         let (from, end) = (record.run.zero + seconds(5.0), record.run.end);
@@ -207,7 +200,9 @@ fn assert_no_value_is_short(links: Conditions, draws: u64) {
             all_s += (end - from).as_secs_f64();
             wrong_s += (end - from).as_secs_f64() - held_s.into_values().fold(0.0, f64::max);
         }
-    }
+        (wrong_s, all_s)
+    });
+    let (wrong_s, all_s) = draws.reduce(|| (0.0, 0.0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
     assert!(wrong_s < 0.0025 * all_s, "{wrong_s} of {all_s} inverter-seconds");
 }
 

@@ -865,9 +865,10 @@ fn known_issue_a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_
     let mut stage = village("limit(I, 5 * V) if inverter(I, B), bus(B, F, _), peak(F, V).", 8.0);
     stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
     let draws = kill_f1b5(stage, 2.2, 4.0).fault(2.4, Fault::Pause, named(&["p2"]), 3.0).draws(24);
-    let draws =
-        draws.map(|stage| stage.play().writes("limit", "f1i0").filter(|it| it.source != Source::Rule).count() as f64);
-    poletop_known::Issue { measure: "a bystander's fail-safes", right: 0.0, worst: 0.75 }.is_on_average(8, draws);
+    let failsafes =
+        |stage: Stage| stage.play().writes("limit", "f1i0").filter(|it| it.source != Source::Rule).count() as f64;
+    poletop_known::Issue { measure: "a bystander's fail-safes", right: 0.0, worst: 0.75 }
+        .is_on_average(8, draws, failsafes);
 }
 
 /// Only the twins of the pole have its last readings.

@@ -5,6 +5,7 @@ use poletop_lakeshore::{Size, chains, generate};
 use poletop_language::Grid;
 use poletop_record::{Record, Report, Source};
 use poletop_scenario::{Conditions, ConditionsChange, Fault, Happening, PlantEvent, ProgramText, Request};
+use rayon::prelude::*;
 
 use crate::outcome::Outcome;
 use crate::stage::{KILL, Stage, example, named, seconds};
@@ -91,11 +92,11 @@ fn traffic_is_back_to_usual_two_seconds_after_narrow_links_have_healed() {
 
 #[test]
 fn a_start_on_narrow_links_converges_in_time() {
-    for seed in 1..=100 {
+    (1..=100).into_par_iter().for_each(|seed| {
         let mut stage = lakeshore(8.0, seed);
         (stage.0.sun, stage.0.device_links.pole_kbit_s, stage.0.device_links.loss) = (0.3, Some(256.0), 0.03);
         Outcome::of(&stage.0);
-    }
+    });
 }
 
 #[test]
@@ -146,14 +147,14 @@ fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {
 /// Their standbys are poles too, and so one full link could fill the next. That took over 8,000 packets a second.
 #[test]
 fn known_issue_poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
-    let draws = (1..=2).map(|seed| {
+    let packets = |seed| {
         let mut stage = lakeshore(20.0, seed);
         stage.0.device_links = Conditions::HARSH;
         let report = Report::new(&simulate(&stage), Default::default(), Default::default());
         let late = &report.controller.packets_by_second[8..];
         late.iter().map(|&packets| packets as f64).sum::<f64>() / late.len() as f64
-    });
-    poletop_known::Issue { measure: "packets a second", right: 5500.0, worst: 8000.0 }.is_on_average(2, draws);
+    };
+    poletop_known::Issue { measure: "packets a second", right: 5500.0, worst: 8000.0 }.is_on_average(2, 1..=2, packets);
 }
 
 /// Each inverter follows its own bus.
@@ -278,7 +279,7 @@ fn a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long() {
 /// Each board has what it would if a hundred shared a third of a core. That is enough, once all are under control.
 #[test]
 fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_seconds() {
-    let draws = (1..=5).map(|seed| {
+    let wait = |seed| {
         let mut stage = lakeshore(60.0, seed);
         stage.0.board_cores = 0.003;
         let record = simulate(&stage);
@@ -289,9 +290,9 @@ fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_
         let limits = record.plant.writes.get("limit");
         let waits = inverters.iter().map(|&[id]| limits.and_then(|it| it.get(id)).map_or(record.run.end, served_at));
         waits.map(|at| (at.seconds() - 10.0).max(0.0)).sum::<f64>() / inverters.len() as f64
-    });
+    };
     poletop_known::Issue { measure: "seconds beyond ten that an inverter waits", right: 0.0, worst: 30.0 }
-        .is_on_average(3, draws);
+        .is_on_average(3, 1..=5, wait);
 }
 
 /// Leases lapse while the change is being learnt, so only later writes count. The links lose packets too, and a death just
