@@ -1,6 +1,7 @@
 //! The whole record of a run.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use poletop_language::{Grid, Program};
 use poletop_plan::Revision;
@@ -54,6 +55,18 @@ pub struct Run {
     pub relay_lag: Lag,
     /// `None` for the record of a whole run.
     pub share: Option<Share>,
+    /// In a simulation: of all that each board sent and that gateways sent to it, with the times.
+    #[serde(default)]
+    pub packets_digest: u64,
+}
+
+impl Record {
+    /// Two simulations that have the same one went alike, packet for packet.
+    pub fn digest(&self) -> u64 {
+        let whole = (&self.run, &self.plant, &self.operator, &self.faults, &self.traces);
+        BuildHasherDefault::<DefaultHasher>::new()
+            .hash_one(postcard::to_stdvec(&whole).expect("a record always encodes"))
+    }
 }
 
 /// The programs and the facts in force.

@@ -47,6 +47,8 @@ pub struct Outcome {
     pub excused: Vec<String>,
     /// How many came out of order from a gateway with an old disk.
     pub late_failsafes: u64,
+    /// Its record's [digest](poletop_record::Record::digest).
+    pub digest: u64,
 }
 
 impl Outcome {
@@ -102,6 +104,7 @@ impl Trial {
             violations: verdict.violations,
             excused: verdict.excused,
             late_failsafes: verdict.late_failsafes,
+            digest: record.digest(),
         }
     }
 }

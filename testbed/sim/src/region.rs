@@ -1,5 +1,6 @@
 //! Some whole areas: their boards and their plant, under one queue of events.
 
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,7 @@ use poletop_plan::NodeId;
 use poletop_plant::Plant;
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::Time;
+use rustc_hash::FxHasher;
 
 use crate::Options;
 use crate::agenda::{Agenda, Event};
@@ -49,6 +51,8 @@ pub struct Surroundings {
     pub directory: Arc<Directory>,
     /// By board: how many new addresses it has had.
     pub moves: Vec<u16>,
+    /// For [`Run::packets_digest`](poletop_record::Run::packets_digest).
+    pub packets: FxHasher,
 }
 
 impl Region {
@@ -60,12 +64,13 @@ impl Region {
 
     /// Goes to the next moment at which anything happens, or to `limit` if that is sooner, and does all of it.
     pub fn step(&mut self, limit: Time) {
-        let Surroundings { agenda, plant, machine, .. } = &mut self.around;
+        let Surroundings { agenda, plant, machine, packets, .. } = &mut self.around;
         let next = [agenda.next_time(), plant.as_ref().map(Plant::next_time)];
         agenda.now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
         if let Some(plant) = plant {
             plant.advance(agenda.now);
             while let Some((gateway, board, bytes)) = plant.poll_datagram() {
+                (agenda.now.0, gateway, board, &bytes).hash(packets);
                 if let Some(wait) = machine.carry(agenda.now) {
                     agenda.after(WIRE + wait, Event::FromGateway(gateway, board, bytes));
                 }
@@ -143,6 +148,7 @@ impl Surroundings {
     }
 
     pub fn send_datagram(&mut self, from: usize, datagram: Datagram) {
+        (self.agenda.now.0, from, &datagram.bytes).hash(&mut self.packets);
         match self.machine.carry(self.agenda.now) {
             Some(Duration::ZERO) => self.transmit(from, datagram),
             Some(wait) => self.agenda.after(wait, Event::Carried(from, datagram)),
@@ -165,6 +171,7 @@ impl Surroundings {
     }
 
     pub fn send_bulk(&mut self, from: usize, to: NodeId, addressee: Addressee, bytes: Vec<u8>) {
+        (self.agenda.now.0, from, to, &bytes).hash(&mut self.packets);
         if let Some(to) = self.directory.row_of(to) {
             self.transport.send_bulk(from, to, addressee, bytes, &mut self.agenda);
         }

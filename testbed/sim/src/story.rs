@@ -1,5 +1,6 @@
 //! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
 
+use std::hash::Hasher;
 use std::time::Duration;
 
 use poletop_plant::{Facts, GridModel, Outage};
@@ -204,6 +205,7 @@ impl Story<'_> {
         self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
         let bursts = self.world.regions.iter().flat_map(|region| region.around.transport.network.bursts());
         self.record.run.bursts = bursts.collect();
+        self.record.run.packets_digest = self.world.regions.iter().fold(0, |all, it| all ^ it.around.packets.finish());
         let plants = self.world.regions.par_iter_mut().filter_map(|region| region.around.plant.take());
         let records: Vec<_> = plants.map(|plant| plant.finish(self.record.run.end)).collect();
         records.into_iter().for_each(|record| self.record.plant.merge(record));

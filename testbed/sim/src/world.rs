@@ -68,6 +68,7 @@ impl World {
                 options,
                 directory: directory.clone(),
                 moves: vec![0; members.0.len()],
+                packets: Default::default(),
             };
             Region::new(boards, around)
         };

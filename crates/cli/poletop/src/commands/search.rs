@@ -25,6 +25,10 @@ pub struct Search {
     /// With --write: first take out of each failing seed all that it does not need in order to fail
     #[arg(long, requires = "write")]
     shrink: bool,
+    // Off by default, since it is a line for each seed. `scripts/digests` gives it. See journal/less-for-each-turn.md.
+    /// Print a digest of all that each seed's run sent and recorded, to compare two builds by
+    #[arg(long, conflicts_with = "write")]
+    digests: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -69,6 +73,11 @@ impl Search {
             totals.add(&outcome);
             progress.inc(1);
             progress.suspend(|| tell(&outcome));
+            if self.digests {
+                let cases: u64 = outcome.checked.named().iter().map(|(_, count)| count).sum();
+                progress
+                    .suspend(|| println!("digest of seed {}: {:016x}, {cases} cases", outcome.seed, outcome.digest));
+            }
         });
         progress.finish_and_clear();
         let Totals { cases, failed, only_relapsed, with_bystanders, excused, late } = totals;
