@@ -16,7 +16,7 @@ Four cases still left a feeder in fail-safe until a keeper was back, since a nod
 
 ## How it works
 
-[keepers.md](../docs/keepers.md#when-a-change-begins) has the rules. These are the reasons for them.
+[keepers.md](../crates/control/keeper/README.md#delivery) has the rules. These are the reasons for them.
 
 - **A pending slice is only a cache.** It lies on a *shelf*, apart from the slices in force, and is taken in by the same code as one from a peer. Polls and repairs deal only in slices that have begun, so a node with an empty disk cannot run one that has not.
 - **It is harmless to forget that a revision has begun.** The slice is still on the shelf, and the first gateway or neighbour to speak begins it again.

@@ -3,7 +3,7 @@
 **The problem.** A pole sent as much at midnight as at noon: 1.8 kB/s, or 4.7 GB a month. A threshold on a sum also waited for the next tick,
 since only a step in a single reading was sent at once.
 
-**The choice.** Each part runs its circuit backwards and tells its neighbours how far each value may move. [docs/calm.md](../docs/calm.md) says how.
+**The choice.** Each part runs its circuit backwards and tells its neighbours how far each value may move. [docs/calm.md](../crates/edge/protocol/README.md#bands) says how.
 The step detector and the easy pace are gone.
 
 ## Against a simple rival

@@ -47,7 +47,7 @@ Links are direct unless stated. All but `basic` and seeds 3104 and 4516 had `--d
 | | `power`, 4523 | 18 | 0 | |
 | | `grid`, 4517 | 40 | 0 | **Void:** the recorder was up to 0.25 s late. Lapses were late then, and 15 values too old. |
 | | `shapes`, 4521 | 18 | 0 | One cut took 1.22 s, and 71 outputs failed safe, while the cores were saturated. Two values were not the schedule's. The one that was traced came 30 ms early, which is unexplained. |
-| | `known`, 4525, standard links | 15 | 0 | Only the fail-safe from a disk older than a move, which [cannot be cured](../docs/promises.md#what-cannot-be-cured). This equipment does not ignore it, so it undid overrides too. |
+| | `known`, 4525, standard links | 15 | 0 | Only the fail-safe from a disk older than a move, which [cannot be cured](../docs/known-issues.md#what-cannot-be-cured). This equipment does not ignore it, so it undid overrides too. |
 | 0d0cfcaa | `keys`, 4527 | 40 | 35 of 23,706 | |
 | | `program_deploys,healthy,three_percent_reboot,buses_go_abroad`, 4528 | 40 | 75 of 15,780 | Amid deploys and facts under a grid-wide total, 33 outputs failed safe, and 20 leases were renewed late. |
 | | `healthy,storm,partitions,keys_rotate`, 4529 | 64 | 0 | |

@@ -72,4 +72,4 @@ Under `islanding` and `switched-zones` none was for s1 or s16, one commit earlie
   narrows its reach to any host that it hears.
 - Each level of a busy tree can hold a frame for a tick on the way up and again on the way down. So eight hops do not fit in a lease, on any links. [costs.md](../docs/costs.md) says what is refused.
 - This added rules to an edge that was meant to stay small: the turn that a better host is owed, the grace for a new plan, and the doubt after a move. Each came from a failing seed or test, and each is stated as a general rule in
-  [failover.md](../docs/failover.md). But the model check covers only the basic rule of belief, and not the turn that is owed.
+  [failover.md](../crates/edge/protocol/README.md). But the model check covers only the basic rule of belief, and not the turn that is owed.

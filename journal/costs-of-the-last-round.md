@@ -13,7 +13,7 @@ None was void, or broke a promise. Each figure is the median, with the highest i
 | the median controller, MB resident | 8.18 (8.20) | 9.13 (9.19) |
 | the median calm controller, % of a core | 0.20 (0.22) | 0.27 (0.29) |
 
-The protocol is now `poletop/5`, and the keepers' log and the gateway's file have new forms. [operations.md](../docs/operations.md#upgrading) says how to upgrade. The greatest cost in availability is that a gateway
+The protocol is now `poletop/5`, and the keepers' log and the gateway's file have new forms. [operations.md](../docs/stored.md) says how to upgrade. The greatest cost in availability is that a gateway
 which has started writes only fail-safes until the keepers have given it [a permit](../docs/gateway.md#permits).
 
 ## With 1,000 controllers

@@ -60,7 +60,7 @@ These are simulated, with 40 controllers and 399 gateways behind a NAT of 30 s. 
 | A busy one on cellular links, with its start | | | 88 to 94 |
 | First reaction, median and 99th percentile, in ms | 50, 54 | 50, 55 | 50, 54 |
 
-That makes about 95 MB a month with six busy hours a day, **without the history, which was not measured.** A feeder that always moves costs more: see [the manual's table](../docs/time.md#the-lease).
+That makes about 95 MB a month with six busy hours a day, **without the history, which was not measured.** A feeder that always moves costs more: see [the manual's table](../docs/performance.md#data-plans).
 A grid-wide total at 30 s, in a program of its own, added 5% to an ordinary day's bytes there. On 100 controllers it added 42%.
 On real processes the outside check passed with a lease of 10 s. No bytes were counted there, and control quality under a pace was not measured.
 

@@ -1,13 +1,13 @@
 # The failover rules, with their exceptions and thresholds
 
-[The manual](../docs/failover.md) used to give each rule with every exception that a bug had added to it, and a reader could no longer find the rule. It now states the eight rules plainly, under the same numbers.
+[The page on failover](../crates/edge/protocol/README.md) used to give each rule with every exception that a bug had added to it, and a reader could no longer find the rule. It now states the eight rules plainly, under the same numbers.
 This entry records the exceptions as they stood after the fixes since `a79917ef`. [Twins](twins.md) and the entries that follow it in [the index](README.md#failover) say why each was added.
 
 ## The rules
 
 The child's end is in [`protocol/src/edge`](../crates/edge/protocol/src/edge), and the host's in [`protocol/src/host`](../crates/edge/protocol/src/host).
 
-1. **A gateway sends its whole frame on the scope's *beat*,** once a tick while values move, and at once on [news](../docs/calm.md). A meter that is slower than a tick sends each measurement instead.
+1. **A gateway sends its whole frame on the scope's *beat*,** once a tick while values move, and at once on [news](../crates/edge/protocol/README.md#bands). A meter that is slower than a tick sends each measurement instead.
    An aggregator sends when its frame has moved, or is fresher or fuller. Each frame says when the next is due.
 2. **A frame goes to the best host that echoes it with as good an answer as any.** A child leaves one whose answer lacks more than a twin's. A host that is over a tick slower than another ranks after it, and no plan is begun at one that is two ticks slower. Those before it are tried every three ticks.
    News goes to every host. A frame with no time for a second try goes to two, or to three or four on a slow link, 40 ms apart, while under six packets are in flight, or up to 22 on a long link.
@@ -16,7 +16,7 @@ The child's end is in [`protocol/src/edge`](../crates/edge/protocol/src/edge), a
    A part has three round trips, and at least 300 ms. Until then the frame is kept for its lease, and after that the host gives no answer. A reply with no frame prolongs that by up to 2 s, and one that took over 800 ms neither counts nor brings a silent gateway back.
    While any twin hears a missing child without a usable frame, answers say that they lack the living, and no value changes for want of it.
 5. **A child's best host *mirrors* its frames to the twins,** in batches, with their bands, each choice that it makes of them, and what the parent last said. A much fresher frame is mirrored before it is echoed, and again in the next batch.
-6. **Each host tells news to every child whose [band](../docs/calm.md) it leaves,** and again unless two twins say that they have. A child's idle twins are each told by one host.
+6. **Each host tells news to every child whose [band](../crates/edge/protocol/README.md#bands) it leaves,** and again unless two twins say that they have. A child's idle twins are each told by one host.
    Otherwise it answers those who count on it, when the answer has moved, or is fresher and they are waiting.
    A twin at work also tells moves to the children of one that has sent no mirror for 250 ms. A move that a child is not waiting for is followed up, unless another comes: a gateway is told again, and a part is due to speak.
    A host *calls* a child whose frame is overdue, and that child then sends it every frame for 1.2 s, or until its own twin is echoed. A host with no live answer echoes nothing. A child that has moved to a newer plan sends only when called.
@@ -27,7 +27,7 @@ The child's end is in [`protocol/src/edge`](../crates/edge/protocol/src/edge), a
    Nothing less full replaces a frame until that is *late*: so old that one of its readings could have been given up. Then anything younger does.
    A frame is less full if it lacks a branch that the other has. Children that are 32 places apart count as one branch, and then the frame that lacks more gateways is the less full.
 8. **A value changes only on a cut that has no older reading than that of its last write.** The whole cut may be later, by its dates or by the gateways' logical clocks. Or its host may prove it,
-   since twins tell each other which frames each of theirs was made from. The gateway holds no other answer, and asks for [younger readings](../docs/calm.md). If none come, the lease ends.
+   since twins tell each other which frames each of theirs was made from. The gateway holds no other answer, and asks for [younger readings](../crates/edge/protocol/README.md#bands). If none come, the lease ends.
    An old plan leaves a value alone while a new one waits for those. An answer that lacks more gateways waits, at most until the lease's last moment, and every host is asked meanwhile. One that lacks a whole site needs a second host's word, or a lease since that site was last reached.
    For a second after an outage of its own link, a child takes none that lacks more than before. No value changes on an answer that lacks the gateway's own `optional` reading.
 

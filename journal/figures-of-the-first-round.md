@@ -127,7 +127,7 @@ Single runs of 36 s, seed 1061; four have fewer than the 100 fault-hit episodes 
 ![A mass reboot](../docs/images/reboot.png)
 
 The sixth and fifth independent checks time the deadline under heavier schedules. On this code none of their 41,495 reactions missed it,
-leaving out those while whole areas were split or dark. In one run of the fourth, which was void, 6 of 711 did; see [the limits](../docs/promises.md#limits).
+leaving out those while whole areas were split or dark. In one run of the fourth, which was void, 6 of 711 did; see [the limits](../docs/known-issues.md#what-cannot-be-cured).
 With the fifth's own program the healthy p99 is 194 to 251 ms.
 
 Twenty open consoles moved the healthy p99 from 55.6, 55.5 and 55.7 ms to 56.4, 56.6 and 56.0 (`benches/consoles`, alternating, seeds 831 to 833, on `6ceee7e`).

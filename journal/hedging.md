@@ -4,7 +4,7 @@
 live. All of it existed to keep two controllers from writing to one device. On a stock inverter, which has no fence, it did not even do that.
 
 **The choice.** The gateway is the one writer, so there is nothing left to own. Each edge of a tree hedges: it asks more hosts when the first is
-silent, and one rule picks whose frame to believe. [docs/failover.md](../docs/failover.md) is the whole specification.
+silent, and one rule picks whose frame to believe. [docs/failover.md](../crates/edge/protocol/README.md) is the whole specification.
 
 | | claims (88b231a) | hedging |
 | --- | --- | --- |

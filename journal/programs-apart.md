@@ -5,7 +5,7 @@ into one scope, so each team's faults become the others'.
 
 ## The choice
 
-Each program is checked and planned by itself, and [linking](../docs/language.md#several-programs) compares only what they share by name. A site still has one slice,
+Each program is checked and planned by itself, and [linking](../docs/teams.md) compares only what they share by name. A site still has one slice,
 one manifest and one sequence of revisions, and each part and duty names its program. A test holds that a deploy of one program leaves the others' parts as they were.
 
 | option | why not |

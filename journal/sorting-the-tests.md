@@ -14,7 +14,7 @@ The sorting is **model-labelled**, and a second model has [checked part of it](#
 | **M** | All that it asserts, beyond the judge that every run has, is how today's edge works. | It goes with its mechanism, once any promise that hides in it has a new test. |
 | **C** | It demands something that the design makes wrong, or allows something that the design forbids. | It is replaced by one as strict, which someone else checks. |
 
-In [failover.md](../docs/failover.md), "Invariants" and "When it is live" count as promises. "The rules" and "When an edge sends" count as mechanisms.
+In [failover.md](../crates/edge/protocol/README.md), "Invariants" and "When it is live" count as promises. "The rules" and "When an edge sends" count as mechanisms.
 A name counts for nothing: `packets_that_are_held_back_on_both_hops_wake_standbys_but_end_no_lease` never looks at a standby, and is P.
 
 A known issue is sorted by what it would demand if it passed. If the new edge cures it, it becomes a plain test with the same limits. First see that its fault still hits something.

@@ -531,7 +531,7 @@ The test then passed 36 runs of 36.
 **The simulator now holds a long message as the daemon does.** At first that made seed 14388 fail, by an old fault on other draws, and it was kept back until the system passed.
 
 **The black-box deadline was corrected once, before it was first committed.** It timed every sample, and 90 of 2,070 took over 1 s. Those moved no setpoint by 1%, and [such a change may wait for a
-renewal](../docs/calm.md). It now times steps that move a second output.
+renewal](../crates/edge/protocol/README.md#bands). It now times steps that move a second output.
 
 **That deadline was missed in about one run in four,** by one step in some 85, which took 1.0 to 1.2 s. The check was right. A move that crosses no threshold was not acknowledged on its way
 down, so if the last one was lost, or its host failed while holding it, nothing noticed until the next renewal. Since `24a866f` the last move of a burst is asked after. A first form of that cut the misses to 2 runs
@@ -558,7 +558,7 @@ By someone who wrote none of it. Simulations and unit tests were run. The tests 
 
 **Seed 4209280 breaks promise 4, in 6 of the draws 1 to 8.** Its own draw passes, so a search no longer shows it. The site's hosts are c10, c5 and c1. The gateway, c10 and c1 lose their
 disks. c5 keeps the record, and is running, but a deploy moves the site to c4, c9 and c1. The gateway never asks c5, and uses its first number again.
-A copy survived and could have been reached, so the search rightly does not excuse it. It is not fixed and is in no test. [The promises](../docs/promises.md#limits) now list it.
+A copy survived and could have been reached, so the search rightly does not excuse it. It is not fixed and is in no test. [The promises](../docs/known-issues.md#what-cannot-be-cured) now list it.
 
     poletop search --seeds 4209280 --write out && poletop sim out/4209280/scenario.toml --seed 2
 
@@ -581,7 +581,7 @@ Seeds 3708047, 3716720, 3736906, 3742321, 4019249 and 4006561 were each played i
 | change | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
 | A count may begin again | Yes. A state lives only while its row does. | Yes. It is allowed once, only at 1, and only if a saved grid in between lacks that inverter. |
-| The black-box deadline times only steps | Yes, by [the design](../docs/calm.md). But the target said "a change", so it now states the 1%. | **It is less than every change**: one sample in eight is timed, and the rest are held only to the 2 s of promise 2. It times `echo`, and does not look at `highs`, the output that the step moves. Stalls of the checker are taken off with no cap, but are printed. |
+| The black-box deadline times only steps | Yes, by [the design](../crates/edge/protocol/README.md#bands). But the target said "a change", so it now states the 1%. | **It is less than every change**: one sample in eight is timed, and the rest are held only to the 2 s of promise 2. It times `echo`, and does not look at `highs`, the output that the step moves. Stalls of the checker are taken off with no cap, but are printed. |
 | `Unsecured` tags each message with its pair | Yes. It took another pair's message, as no key would. | Yes, and packets are the same size. It still cannot tell two sessions of *one* pair apart, which only the tests with real keys do. |
 | `a_frame_is_dated…`: a rival must want us | The rule changed. | Stricter. It asks for both cases. |
 | `a_worse_host_must_be_much_fresher…` sets the reach | The rule changed for a standby that is no longer asked. | Yes, with the test beside it. That allowed any margin from 10 to 310 ms, and now asks for 290 to 310. |

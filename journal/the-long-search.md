@@ -68,7 +68,7 @@ No seed failed `reversal`, `duplicate`, `omission`, `phantom`, `mixed_revision`,
 Four of the 13 seeds with no harsh link were followed.
 
 - In 118500566 [a pole never answered a gateway](bugs/a-pole-that-lost-time-never-answered.md). That is fixed.
-- In 79600416 an old gateway's late fail-safe replaced the new one's value for good, which [the promises](../docs/promises.md#what-cannot-be-cured) state.
+- In 79600416 an old gateway's late fail-safe replaced the new one's value for good, which [the promises](../docs/known-issues.md#what-cannot-be-cured) state.
 - In 117500433 a move needed two permits, and each took 3 s after a spell of jitter. That fits the 2.5 s between a strained gateway's check-ins, and was not fixed.
 - In 118500355 permits came over 7 s after the keepers' links had healed. It passes on later builds, and its cause is not known.
 

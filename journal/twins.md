@@ -1,6 +1,6 @@
 # Twins: the child's end, the wire and the gateway
 
-The edge was written afresh from [the model](twins-model.md), and [failover](../docs/failover.md) states what came of it. This records each place where the product leaves the model.
+The edge was written afresh from [the model](twins-model.md), and [failover](../crates/edge/protocol/README.md) states what came of it. This records each place where the product leaves the model.
 Unless it says otherwise, a number is one simulated run of 30 controllers with seed 41, the seed on which the rules were tuned. Few changes were measured alone, and where no number is given there is only a test that failed without the change.
 
 ## What it gains and costs

@@ -14,4 +14,4 @@ That seed has passed since its timing moved, and **was never traced**. So this e
 Every other node has had the same messages at the same times in both, so it does the same in both. To fail safe in the second run it would have to fail safe in the first,
 and then no reading would be optional. Sending more makes the second run rarer, and at 10% loss in bursts never impossible.
 
-It is now among [the limits](../../docs/promises.md#limits). A program that cannot do without a living gateway's reading declares it required.
+It is now among [the limits](../../docs/known-issues.md#what-cannot-be-cured). A program that cannot do without a living gateway's reading declares it required.

@@ -10,7 +10,7 @@ The simulator now has `Options::datagrams_per_s`, one queue for all datagrams, w
 **Cause.** Every rule for a lost packet also fired for a late one. A child asked all four hosts at each round trip, and each late echo showed a later frame to be overdue. Each host that was asked began to call every child, and then answered it too.
 As round trips grew, frames went to up to four hosts and answers went three times. The old edge sent less when a node was strained, but the edge of twins never looked at that.
 
-**Fix.** A node judges the queue that its packets wait in (`link/load.rs`), and each edge's schedule follows that. [The manual](../../docs/failover.md#times-and-traffic) has the table. Three smaller rules go with it:
+**Fix.** A node judges the queue that its packets wait in (`link/load.rs`), and each edge's schedule follows that. [The manual](../../crates/edge/protocol/README.md#times-and-traffic) has the table. Three smaller rules go with it:
 
 - A gateway that has just begun a plan waits 500 ms before it asks every host. The first host waits 400 ms before it calls one.
 - When every echo is late, a better host's counts if it is within a tick of the first. Gateways were otherwise scattered over all four hosts, and each of those then mirrored and called.

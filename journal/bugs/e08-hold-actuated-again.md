@@ -94,7 +94,7 @@ The tests are `a_gateway_that_restarts_does_not_give_a_command_again_to_a_device
 
 **Open.** A record can still be lost: if the gateway crashes in the milliseconds between sending a command and syncing it, or if its disk is lost or full and the keepers have not yet heard, which takes about a second if they have a leader.
 The command is then sent again, or the one before it is taken to be in force. No fix is possible. A device that cannot be read back does not say whether it got a request, and no record can be made in the same instant as the request.
-The same holds once at an upgrade from `poletop/4`, which kept no such record. A tester showed that, and [operations.md](../../docs/operations.md#upgrading) now says so.
+The same holds once at an upgrade from `poletop/4`, which kept no such record. A tester showed that, and [operations.md](../../docs/stored.md) now says so.
 Recording first would only turn each such repeat into a command that is never sent, and would stop all commands while a disk is full or the keepers are away.
 `known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again` is expected to fail.
 The record is lost too if the gateway is revoked and replaced, since the keepers forget what a possible thief has said.

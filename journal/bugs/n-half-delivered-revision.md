@@ -58,7 +58,7 @@ A gateway that restarted within those 2 s still had only the new plan. It now sa
 **Cost.** A frame has three more bytes, there are three more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
 of that scope; `status` shows that site as `OVERDUE`. A stolen pole or gateway can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
 fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s. A handover that takes over 2 s costs each controller two more writes to its disk. Any change of plan costs a gateway one more, and a gateway's file has a new form.
-[gateway.md](../../docs/gateway.md#changing-plans) has the limits.
+[gateway.md](../../crates/edge/gateway/README.md#changing-plans) has the limits.
 
 **Test.** `control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered`, and `sim/half_delivered.rs` for a long outage, dead depots, an area that is cut off, a moved bus, restarts, a skipped plan,
 optional inputs and a scope that spans areas. `no_output_moves_to_a_plan_that_a_living_site_lacks…`, `a_plan_from_before_a_revocation_is_not_kept…` and

@@ -1,6 +1,5 @@
-"""Each limit that docs/language.md puts on a program's text is tried exactly, and one beyond. Each command has 1 GB of
-memory. What `check` passes must be deployed, and give an inverter the right value.
-"""
+"""Each limit that docs/language-details.md puts on a program's text is tried exactly, and one beyond. Each command has
+1 GB of memory. What `check` passes must be deployed, and give an inverter the right value. """
 
 import resource
 
