@@ -42,7 +42,6 @@ mod rotate;
 mod run;
 mod scada;
 mod schedule;
-mod search;
 mod shadow;
 mod sim;
 mod sites;
@@ -102,8 +101,6 @@ commands! {
         Verify(verify::Verify),
         /// Join the records of a run on several machines, and check every promise
         Merge(merge::Merge),
-        /// Look for a broken promise, in simulations of random grids, programs and faults
-        Search(search::Search),
         /// Simulate the feeders and their devices, for controllers that you start yourself
         Plant(plant::Plant),
     }

@@ -1,3 +1,5 @@
+//! The command line of the fault search.
+
 use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -5,12 +7,18 @@ use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Context;
+use clap::Parser;
 use indicatif::ProgressBar;
 use poletop_record::Promises;
 use poletop_search::{Outcome, Trial};
 
-#[derive(clap::Args)]
-pub struct Search {
+#[cfg(target_arch = "x86_64")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Look for a broken promise, in simulations of random grids, programs and faults.
+#[derive(Parser)]
+struct Search {
     /// From A up to but without B; or one seed. Those from 20000000 on have every kind of fault and program
     #[arg(long, value_name = "A..B", value_parser = seeds)]
     seeds: Range<u64>,
@@ -31,6 +39,10 @@ pub struct Search {
     digests: bool,
 }
 
+fn main() -> anyhow::Result<ExitCode> {
+    Search::parse().run()
+}
+
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
     let number = |text: &str| text.parse::<u32>().map(u64::from).ok();
     let range = match text.split_once("..") {
@@ -41,8 +53,7 @@ fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
 }
 
 impl Search {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        crate::allocator::prefer_speed();
+    fn run(self) -> anyhow::Result<ExitCode> {
         let Some(folder) = self.write else { return self.search() };
         for seed in self.seeds {
             let folder = folder.join(seed.to_string());
@@ -128,7 +139,7 @@ fn tell(outcome @ Outcome { seed, excused, .. }: &Outcome) {
 
 fn replay(seed: u64) -> String {
     format!(
-        "replay it: poletop search --seeds {seed} --shrink --write out && \
+        "replay it: poletop-search --seeds {seed} --shrink --write out && \
          poletop sim out/{seed}/scenario.toml --record out/{seed}/record"
     )
 }
