@@ -113,6 +113,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     Site {
         build: picture.builds_at(namesake).map(|it| it.controller.to_string()).filter(|it| !it.is_empty()),
         gateway_builds: add_up(reported.chain(left_out.map(|it| (&*it.gateways, site.gateway_count())))),
+        speaks_another_protocol: picture.speaks_another_protocol(namesake),
         name: world.name(index),
         state,
         home_answers: match world.is_hub(index) {

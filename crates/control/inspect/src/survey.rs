@@ -286,6 +286,10 @@ impl Picture<'_> {
         Some(&self.inquiries.get(&controller)?.survey()?.sites)
     }
 
+    pub fn speaks_another_protocol(&self, controller: NodeId) -> bool {
+        self.inquiries.get(&controller).is_some_and(|it| matches!(it.reply(), Some(Reply::SpeaksAnotherProtocol)))
+    }
+
     pub fn builds_at(&self, controller: NodeId) -> Option<&Builds> {
         self.inquiries.get(&controller)?.builds()
     }

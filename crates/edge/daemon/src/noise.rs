@@ -4,7 +4,8 @@
 //! its *static key*, an X25519 key. To say whose that is, each side's payload begins with a *proof*: its Ed25519
 //! signature of that key, and its certificate. libp2p binds Noise to identities in the same way.
 //!
-//! The first message is not encrypted, so an eavesdropper learns who is calling.
+//! The payload ends with the name of the protocol, so that a node can say why it refuses another. The first message is not
+//! encrypted, so an eavesdropper learns who is calling.
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ use snow::resolvers::{CryptoResolver, DefaultResolver, FallbackResolver, RingRes
 use snow::{Builder, HandshakeState, StatelessTransportState};
 
 use crate::PROTOCOL;
+use crate::totals::warn_of_another_protocol;
 
 const PATTERN: &str = "Noise_IX_25519_ChaChaPoly_SHA256";
 
@@ -60,7 +62,7 @@ impl Keys {
     }
 
     fn write(&self, state: &mut HandshakeState, payload: &[u8]) -> Option<Vec<u8>> {
-        let payload = poletop_protocol::message::encode(&(&self.proof, payload));
+        let payload = [&poletop_protocol::message::encode(&(&self.proof, payload)), PROTOCOL].concat();
         // There is room for two keys and two tags.
         let mut message = vec![0; payload.len() + 2 * (32 + TAG_BYTES)];
         let length = state.write_message(&payload, &mut message).ok()?;
@@ -72,8 +74,13 @@ impl Keys {
     fn read(&self, state: &mut HandshakeState, message: &[u8]) -> Option<Peer> {
         let mut plain = [0; MAX_DATAGRAM];
         let length = state.read_message(message, &mut plain).ok()?;
-        let (proof, payload): (&[u8], &[u8]) = postcard::from_bytes(&plain[..length]).ok()?;
+        let ((proof, payload), protocol): ((&[u8], &[u8]), _) = postcard::take_from_bytes(&plain[..length]).ok()?;
         let identity = self.trust.signer(Purpose::SessionKey, state.get_remote_static()?, proof).ok()?;
+        if protocol != PROTOCOL {
+            let named = protocol[..protocol.len().min(32)].escape_ascii().to_string();
+            warn_of_another_protocol(&identity.name, if named.is_empty() { "poletop/8 or earlier" } else { &named });
+            return None;
+        }
         let (id, is_gateway) = (NodeId::of(&identity.name), identity.role == Role::Gateway);
         let key_generation = key_behind(proof)?.generation;
         (is_gateway || identity.role.is_controller()).then(|| Peer {

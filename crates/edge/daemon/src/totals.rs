@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
@@ -67,10 +68,24 @@ pub(crate) fn warn_of_forgeries(total: u64, before: u64) {
 }
 
 pub(crate) fn warn_of_links(now: &link::Counters, before: &link::Counters) {
-    let refusal = "refused a handshake: another authority's, another build's, or a forgery";
+    let refusal =
+        "refused a handshake, whose sender speaks another protocol, has another authority's key, or is a forger";
     warn_if_doubled(now.refused, before.refused, refusal);
     warn_if_doubled(now.excessive, before.excessive, "dropped what a peer sent beyond its ration");
     warn_if_doubled(now.oversized, before.oversized, "a message was too long to send");
+}
+
+/// Whoever has yet to be upgraded keeps calling, so the log thins out.
+pub(crate) fn warn_of_another_protocol(peer: &dyn std::fmt::Display, theirs: &str) {
+    static MET: AtomicU64 = AtomicU64::new(0);
+    let total = MET.fetch_add(1, Ordering::Relaxed) + 1;
+    if total <= 8 || total.is_power_of_two() {
+        let ours = String::from_utf8_lossy(crate::PROTOCOL);
+        tracing::warn!(
+            total,
+            "{peer} speaks {theirs}, and this build speaks {ours}. They cannot work together until the older is upgraded"
+        );
+    }
 }
 
 /// A slow link stays slow and an intruder keeps trying, so the log thins out.

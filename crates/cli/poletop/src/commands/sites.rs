@@ -72,6 +72,11 @@ pub fn builds(api::Sites { controller_builds, gateway_builds, .. }: &api::Sites)
     users.into_iter().map(|(build, users)| format!("{build}, on {}", users.join(" and "))).collect()
 }
 
+/// The controllers that speak another protocol than the keepers.
+pub fn to_upgrade(answer: &api::Sites) -> Vec<String> {
+    answer.sites.iter().filter(|site| site.speaks_another_protocol).map(|site| site.name.clone()).collect()
+}
+
 fn failsafes(sites: &[Site]) -> String {
     let sum = |of: fn(&Site) -> usize| sites.iter().map(of).sum::<usize>();
     match (sum(|site| site.failsafes), sum(|site| site.presumed)) {
@@ -149,7 +154,13 @@ fn troubles(site: &Site) -> Vec<String> {
     let is_behind = site.slice_revision.is_some_and(|revision| revision < site.latest_revision);
     let missing = site.missing_readings.saturating_sub(site.missing_optional_readings);
     let remarks = [
-        (!site.home_answers, "its home does not answer".to_owned()),
+        (
+            !site.home_answers,
+            format!(
+                "its home {}",
+                if site.speaks_another_protocol { "speaks another protocol" } else { "does not answer" }
+            ),
+        ),
         (is_behind, format!("should have slice {}", site.latest_revision)),
         (site.outdated_devices > 0, format!("devices on an older revision: {}", site.outdated_devices)),
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),

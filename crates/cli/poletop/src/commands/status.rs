@@ -9,6 +9,7 @@ use poletop_operator::{Client, Role};
 use super::lacking::lacking;
 use super::sites;
 use crate::cluster::Cluster;
+use crate::columns::some_of;
 
 const SITES_PATIENCE: Duration = Duration::from_secs(15);
 
@@ -22,6 +23,8 @@ struct Shown<'a> {
     sites: Option<String>,
     /// How many nodes run each build, in words too.
     builds: Vec<String>,
+    /// The controllers that speak another protocol than the keepers.
+    to_upgrade: Vec<String>,
     /// Which live sites a saved revision has not reached, and why.
     overdue: Vec<String>,
     /// How many an older revision still drives, by their gateways' word. `None` if the sites could not be asked.
@@ -57,11 +60,23 @@ impl Status {
         let outdated_devices = known.map(|it| it.sites.iter().map(|site| site.outdated_devices).sum());
         let troubles = known.iter().flat_map(|it| &it.sites).flat_map(|site| site.troubles.clone()).collect();
         let builds = known.map(sites::builds).unwrap_or_default();
+        let to_upgrade = known.map(sites::to_upgrade).unwrap_or_default();
         let outdated = known.and_then(sites::outdated_devices);
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
         self.cluster.print(
-            &Shown { status: &status, times, sites, builds, overdue, outdated_devices, outdated, lacking, troubles },
+            &Shown {
+                status: &status,
+                times,
+                sites,
+                builds,
+                to_upgrade,
+                overdue,
+                outdated_devices,
+                outdated,
+                lacking,
+                troubles,
+            },
             lines,
         )?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -76,7 +91,9 @@ fn times(client: &Client, status: &api::Status) -> BTreeMap<String, Vec<String>>
     programs.map(|it| (it.name.to_string(), it.times_in_words())).filter(|(_, times)| !times.is_empty()).collect()
 }
 
-fn lines(Shown { status, times, sites, builds, overdue, outdated, lacking, troubles, .. }: &Shown) -> Vec<String> {
+fn lines(
+    Shown { status, times, sites, builds, to_upgrade, overdue, outdated, lacking, troubles, .. }: &Shown,
+) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -105,6 +122,10 @@ fn lines(Shown { status, times, sites, builds, overdue, outdated, lacking, troub
     lines.extend(status.under_way.iter().map(|work| format!("under way {work}")));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(builds.iter().map(|build| format!("build     {build}")));
+    if !to_upgrade.is_empty() {
+        let (count, names) = (to_upgrade.len(), some_of(to_upgrade));
+        lines.push(format!("UPGRADE   controllers that speak another protocol than the keepers: {count} ({names})"));
+    }
     lines.extend(outdated.iter().map(|outdated| format!("BEHIND    {outdated}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
     lines.extend(lacking.iter().map(|lacking| format!("LACKING   {lacking}")));

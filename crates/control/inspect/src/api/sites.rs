@@ -40,6 +40,9 @@ pub struct Site {
     pub state: SiteState,
     /// Whether the controller of this name answers, though the site may run first on another. For a hub, whether a host does.
     pub home_answers: bool,
+    /// Whether that controller refuses the keepers' protocol, as one does that has yet to be upgraded.
+    #[serde(default)]
+    pub speaks_another_protocol: bool,
     /// What its own controller runs, if that answers.
     #[serde(default)]
     pub build: Option<String>,

@@ -112,6 +112,15 @@ fn every_nodes_build_is_counted_once_and_shown_at_its_site() {
 }
 
 #[test]
+fn a_controller_that_speaks_another_protocol_is_told_from_one_that_is_dead() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.cut_off(&["p1", "p2"]);
+    village.network().foreign = Some(poletop_plan::NodeId::of("p2"));
+    assert!(!village.site("p2", |it| it.speaks_another_protocol).home_answers);
+    assert!(!village.site("p1", |it| !it.home_answers).speaks_another_protocol);
+}
+
+#[test]
 fn a_gateway_whose_shares_are_refused_is_named_though_it_answers_and_its_readings_are_optional() {
     let village = Village::start_with(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"), |slice| {
         for part in slice.parts.iter_mut().map(Arc::make_mut) {

@@ -49,6 +49,8 @@ pub struct Network {
     on_the_way: BTreeMap<Instant, Vec<(usize, usize, Parcel)>>,
     /// Nothing reaches these nodes or leaves them.
     pub cut_off: BTreeSet<String>,
+    /// Whoever asks this node is told by its transport that it speaks another protocol.
+    pub foreign: Option<NodeId>,
     /// Nothing passes between these two.
     pub broken_link: Option<[&'static str; 2]>,
     /// This gateway hears questions, and nothing else.
@@ -127,6 +129,7 @@ impl Village {
             slices,
             on_the_way,
             cut_off,
+            foreign: None,
             broken_link,
             starved,
             unasked,
@@ -301,6 +304,10 @@ impl Network {
                 while let Some(action) = controller.poll_action() {
                     match action {
                         controller::Action::Datagram(datagram) => datagrams.push(datagram),
+                        controller::Action::Inspection { to, .. } if self.foreign == Some(to) => {
+                            controller.handle_another_protocol(self.now, to);
+                            node.due = self.now;
+                        }
                         controller::Action::Inspection { to, bytes } => streams.push((to, bytes)),
                         controller::Action::Inspected { relay, replies } => {
                             self.reply_bytes += encode(&replies).len();

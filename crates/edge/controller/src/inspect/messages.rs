@@ -57,6 +57,8 @@ pub enum Reply {
     /// Without those that are not remembered.
     Recalled(Vec<(Remote, Step)>),
     Summed(Sum),
+    /// The relay says so for a controller that it cannot ask.
+    SpeaksAnotherProtocol,
 }
 
 /// A relay's reply for several hosts that are well.

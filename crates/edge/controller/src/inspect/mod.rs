@@ -90,6 +90,14 @@ impl Controller {
         }
     }
 
+    /// The transport has found that `peer` speaks another protocol, and so will reply to no question.
+    pub fn handle_another_protocol(&mut self, now: Instant, peer: NodeId) {
+        self.set_time(now);
+        for id in Vec::from_iter(self.inquiries.awaited.range((peer, 0)..=(peer, u64::MAX)).map(|(&(_, id), _)| id)) {
+            self.hear_inspection(peer, Inspection::Reply(id, Reply::SpeaksAnotherProtocol.pack()));
+        }
+    }
+
     /// The keeper on this board has questions. The replies come as [`Action::Inspected`].
     pub fn inquire(&mut self, now: Instant, relay: NodeId, questions: Vec<Letter<Question>>) {
         self.set_time(now);

@@ -5,12 +5,23 @@ use std::time::Instant;
 
 use poletop_plan::NodeId;
 use poletop_trust::Identity;
-use quinn_proto::{AcceptError, ConnectionError, ConnectionHandle, EndpointEvent, Incoming};
+use quinn_proto::{AcceptError, ConnectionError, ConnectionHandle, EndpointEvent, Incoming, TransportErrorCode};
 
 use super::admission::Verdict;
 use super::bulk::Limits;
 use super::connection::{Connection, HANDSHAKE_TIME, Stage};
 use super::{Transport, settings};
+use crate::totals::warn_of_another_protocol;
+
+/// Whether either end has found that the two have no protocol in common.
+fn is_for_protocol(reason: &ConnectionError) -> bool {
+    let code = TransportErrorCode::crypto(rustls::AlertDescription::NoApplicationProtocol.into());
+    match reason {
+        ConnectionError::TransportError(error) => error.code == code,
+        ConnectionError::ConnectionClosed(close) => close.error_code == code,
+        _ => false,
+    }
+}
 
 impl Transport {
     pub(super) fn dial(&mut self, now: Instant, to: NodeId) {
@@ -101,6 +112,13 @@ impl Transport {
         let (stage, peer, address) = (connection.stage, connection.peer, connection.quic.remote_address());
         let unacknowledged = std::mem::take(&mut connection.outbox);
         match (stage, reason) {
+            (Stage::Handshake { .. }, _) if is_for_protocol(reason) => {
+                self.count_refusal(address, reason);
+                if let Some(peer) = peer {
+                    self.peers.entry(peer).or_default().has_refused_protocol = true;
+                    self.foreigners.insert(peer);
+                }
+            }
             (Stage::Handshake { .. }, ConnectionError::TransportError(_)) => self.count_refusal(address, reason),
             (_, ConnectionError::Reset | ConnectionError::TimedOut) => tracing::debug!(%address, %reason, "lost"),
             (Stage::Open { .. }, _) => tracing::info!(%address, %reason, "a connection ended"),
@@ -116,7 +134,9 @@ impl Transport {
     /// Strangers decide how often this happens, so the log thins out.
     fn count_refusal(&mut self, address: SocketAddr, reason: &ConnectionError) {
         self.counters.refused += 1;
-        if self.counters.refused.is_power_of_two() {
+        if is_for_protocol(reason) {
+            warn_of_another_protocol(&format_args!("the controller at {address}"), "another protocol");
+        } else if self.counters.refused.is_power_of_two() {
             tracing::warn!(%address, %reason, total = self.counters.refused, "refused a handshake");
         }
     }

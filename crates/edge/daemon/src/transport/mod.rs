@@ -66,6 +66,7 @@ pub struct Transport {
     touched: Vec<ConnectionHandle>,
     alarms: BTreeSet<(Instant, ConnectionHandle)>,
     messages: VecDeque<Message>,
+    foreigners: BTreeSet<NodeId>,
     counters: Counters,
 }
 
@@ -143,6 +144,7 @@ impl Transport {
             touched: Vec::new(),
             alarms: BTreeSet::new(),
             messages: VecDeque::new(),
+            foreigners: BTreeSet::new(),
             counters: Counters::default(),
         }
     }
@@ -208,6 +210,7 @@ impl Transport {
             }
         };
         self.counters.bulk_dropped += u64::from(!queued);
+        self.foreigners.extend(self.peers.get(&to).is_some_and(|peer| peer.is_foreign(now)).then_some(to));
     }
 
     pub fn handle_udp(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
@@ -233,6 +236,11 @@ impl Transport {
 
     pub fn poll_message(&mut self) -> Option<Message> {
         self.messages.pop_front()
+    }
+
+    /// A peer whose messages have been dropped, since it speaks another protocol.
+    pub fn poll_foreigner(&mut self) -> Option<NodeId> {
+        self.foreigners.pop_first()
     }
 
     /// Sends all that is pending or due, and says when to call again.

@@ -26,6 +26,8 @@ pub struct Peer {
     pub waiting: Outbox,
     /// A dial is kept up until this time, since the peer was there not long ago.
     pub expected_until: Option<Instant>,
+    /// It has refused a dial, since it speaks another protocol, and has not connected since.
+    pub has_refused_protocol: bool,
     /// Dials since there was last a connection.
     attempts: u32,
     next_dial: Option<Instant>,
@@ -48,6 +50,11 @@ pub fn dialling_gap(own_role: Role, dials: u32) -> Duration {
 
 impl Peer {
     const MAX_PATIENCE: Duration = Duration::from_secs(5);
+
+    /// Whether it has refused our protocol so lately that it may not be dialled again yet.
+    pub fn is_foreign(&self, now: Instant) -> bool {
+        self.has_refused_protocol && self.dialling.is_none() && self.next_dial.is_some_and(|next| now < next)
+    }
 
     /// Dials take turns among all the places where it may be, beginning where it last was.
     fn next_address(&self) -> Option<SocketAddr> {
@@ -86,7 +93,7 @@ impl Peer {
     /// A dial of ours that is still under way is one. It would finish here before it did at the peer, and if its last
     /// packet were lost we would leave a connection that works for one that the peer cannot read yet.
     pub fn adopt(&mut self, connection: ConnectionHandle) -> impl Iterator<Item = ConnectionHandle> + use<> {
-        self.attempts = 0;
+        (self.attempts, self.has_refused_protocol) = (0, false);
         let overtaken = self.dialling.take().filter(|&dialling| dialling != connection);
         std::mem::replace(&mut self.spare, self.current.replace(connection)).into_iter().chain(overtaken)
     }

@@ -57,6 +57,15 @@ fn no_altered_first_message_leads_to_a_session() {
 }
 
 #[test]
+fn a_call_that_names_another_protocol_or_none_is_not_answered() {
+    let authority = Authority::generate().unwrap();
+    let (first, _) = pole(&authority, "p").initiate(b"hello");
+    let unnamed = first.strip_suffix(poletop_edge::PROTOCOL).unwrap();
+    let is_answered = |name: &[u8]| pole(&authority, "q").respond(&[unnamed, name].concat(), b"").is_some();
+    assert_eq!([&b""[..], b"poletop/100", poletop_edge::PROTOCOL].map(is_answered), [false, false, true]);
+}
+
+#[test]
 fn a_forged_reply_does_not_spoil_the_handshake() {
     let authority = Authority::generate().unwrap();
     let (first, mut call) = pole(&authority, "p").initiate(b"hello");
