@@ -1,5 +1,6 @@
 """Each limit that docs/language-details.md puts on rows, files and plans is tried from both sides, in the 4 GB that a
-keeper gives its compiler. """
+keeper gives its compiler.
+"""
 
 import os
 import resource

@@ -1,5 +1,6 @@
 """Each limit that docs/language-details.md puts on a program's text is tried exactly, and one beyond. Each command has
-1 GB of memory. What `check` passes must be deployed, and give an inverter the right value. """
+1 GB of memory. What `check` passes must be deployed, and give an inverter the right value.
+"""
 
 import resource
 
