@@ -26,7 +26,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Finishing the model of twins](twins-model.md) | A record |
 | [Twins: the child's end, the wire and the gateway](twins.md) | Yes |
-| [The failover rules, with their exceptions and thresholds](failover-thresholds.md) | Yes |
+| [The failover rules, with their exceptions and thresholds](failover-thresholds.md) | A record. [Today's rules](../crates/edge/protocol/README.md) are beside the code. |
 | [Hosts and mirrors](mirrors.md) | Yes |
 | [The gate between the two edges](the-gate.md) | Yes |
 | [When a child is given up](giving-up.md) | Yes |
@@ -184,7 +184,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Planted bugs](planted-bugs.md) | A record |
 | [A test of cost counts instructions](counting-instead-of-timing.md) | Yes |
 | [Fuzzing the remaining decoders](fuzzing.md) | Yes |
-| [The promises, as an outsider listed them](promises-listed.md) | Yes |
+| [The promises, as an outsider listed them](../testbed/checks/outside/promises.md) | Yes |
 | [The outside check](outside-check.md) | Yes |
 | [The last check of the promises](the-last-check-of-the-promises.md) | A record |
 | [Six independent checks, and the one that replaced them](independent-checks.md) | A record |

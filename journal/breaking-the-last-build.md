@@ -1,7 +1,7 @@
 # Breaking the last build
 
 Nobody but their authors had tried `enrol`, `rotate`, DNP3 over TLS or the bad day, and twins had met no outside tester on over 18 controllers. A tester, which is a model and wrote none of the code,
-brought [the list of promises](promises-listed.md) up to date and played them with [the outside check](../testbed/checks/outside/README.md). It read code only to explain a find.
+brought [the list of promises](../testbed/checks/outside/promises.md) up to date and played them with [the outside check](../testbed/checks/outside/README.md). It read code only to explain a find.
 
 ## The method
 

@@ -6,7 +6,7 @@ on builds from 2e6a7e87 to 1670eeb1. It had read their tests, and little of thei
 
 ## What is promised
 
-[The list](promises-listed.md) has the brief's promises and those of the earlier documents. These are new in this round.
+[The list](../testbed/checks/outside/promises.md) has the brief's promises and those of the earlier documents. These are new in this round.
 
 | promise | where | cases |
 | --- | --- | --- |

@@ -1,7 +1,7 @@
 # The outside check
 
 A tester who wrote none of the code ran every controller, keeper and gateway as a process of its own, recorded what devices and operators sent and got
-back while nodes and links failed under load, and judged the record against [the list of promises](promises-listed.md). There are twelve schedules of
+back while nodes and links failed under load, and judged the record against [the list of promises](../testbed/checks/outside/promises.md). There are twelve schedules of
 faults. They were played before the fixes and after them, on other seeds. No run was void, and none of these was repeated.
 
 | schedule | before: seed | broken | after: seed | writes checked | broken |

@@ -1,7 +1,7 @@
 # The last check of the promises
 
 A record. Two testers (models) who wrote none of the code ran [the outside check](outside-check.md): one before the last fixes, and one after. Every run is here, the broken and void ones too.
-Rows are those of [the listed promises](promises-listed.md). Runs had 30 controllers and standard links unless a row says otherwise, and "+" is `--dispatch`.
+Rows are those of [the listed promises](../testbed/checks/outside/promises.md). Runs had 30 controllers and standard links unless a row says otherwise, and "+" is `--dispatch`.
 
 ## Before the fixes: 9f92d875
 
