@@ -249,6 +249,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Folders that show the layers](layout.md) | Yes |
 | [One of each idea, and one meaning for each word](one-of-each.md) | Yes |
 | [A second reading, as a new maintainer](second-reading.md) | A record |
+| [A manual by task](a-manual-by-task.md) | Yes |
 | [Bounds that came from one draw](bounds-from-one-draw.md) | Yes |
 | [First use, and the first whole run of the tests](first-use.md) | A record |
 | [First use, after gateways and timers](second-first-use.md) | A record |
