@@ -57,6 +57,7 @@ use poletop_plan::overrides::Allowed;
 use poletop_plan::write::Sending;
 pub use poletop_plan::write::{Hold, Lease, Source};
 use roster::Roster;
+pub use socket::Address as SocketAddress;
 #[doc(hidden)]
 pub use socket::read_for_fuzzing;
 pub use sunspec::probe;

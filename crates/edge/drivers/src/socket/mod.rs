@@ -19,7 +19,7 @@ use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT};
 use poletop_plan::write::OwnTimer;
-use protocol::{FromClient, ToClient};
+use protocol::{FromClient, Observation, ToClient};
 use socket2::Socket;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -218,6 +218,9 @@ impl Server {
                     }
                 }
                 self.ledger.deliver(samples);
+            }
+            FromClient::Observed { readings } => {
+                self.ledger.deliver(readings.into_iter().map(Observation::into_sample).collect::<Result<_>>()?);
             }
             FromClient::Status { device, output, status, reason, value } => {
                 ensure!(value.is_none_or(|value| value.abs() < 1e12), "`value` must be below 10^12 in size");

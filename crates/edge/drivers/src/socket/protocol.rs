@@ -9,6 +9,7 @@ use poletop_number::Number;
 use poletop_plan::{DeviceName, Revision};
 use serde::{Deserialize, Serialize};
 
+use crate::interface::parse_device;
 use crate::{Sample, Source, Status, Write, now};
 
 pub const VERSION: u32 = 1;
@@ -30,6 +31,10 @@ pub enum FromClient {
     Readings {
         taken: f64,
         readings: Vec<Reading>,
+    },
+    /// From a client that stands for no device.
+    Observed {
+        readings: Vec<Observation>,
     },
     Status {
         device: String,
@@ -58,6 +63,23 @@ impl Reading {
         let values = given.values().map(|&value| Number::from_f64(value)).collect();
         let columns = given.into_keys().collect();
         Ok(Sample { device, input: self.input, columns, values, taken, arrived: now() })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Observation {
+    device: String,
+    input: Arc<str>,
+    values: BTreeMap<Arc<str>, Option<f64>>,
+    taken: f64,
+}
+
+impl Observation {
+    pub fn into_sample(self) -> Result<Sample> {
+        let Observation { device, input, values, taken } = self;
+        let name = parse_device(&device)?;
+        Reading { device, input, values }.into_sample(name, past_time(taken)?)
     }
 }
 

@@ -391,3 +391,20 @@ fn a_column_that_is_null_is_left_out() {
     client.send(json!({"type": "readings", "taken": now().as_secs_f64(), "readings": [reading]}));
     gateway.await_sample("a power kw=2");
 }
+
+#[test]
+fn an_observer_gives_readings_with_their_own_times_and_takes_no_device_from_its_client() {
+    let (folder, mut gateway) = start();
+    let mut driver = Client::offering(&folder, "d/a");
+    driver.send(readings("d/a", 0.25, 1.0));
+    gateway.await_sample("a power kw=1");
+    let seen = |device, taken: f64| json!({"device": device, "input": "voltage", "taken": taken, "values": {"pu": 1}});
+    let future = (now() + LONG).as_secs_f64();
+    let mut observer = Client::connect(&folder, json!({"type": "observed", "readings": [seen("d/c", future)]}));
+    assert_eq!(observer.receive()["type"], "error");
+    observer.send(json!({"type": "observed", "readings": [seen("d/a", 0.5), seen("d/b", 0.75)]}));
+    gateway.await_sample("b voltage pu=1");
+    driver.send(readings("d/a", 1.0, 2.0));
+    gateway.await_sample("a power kw=2");
+    assert_eq!(Vec::from_iter(gateway.samples.iter().map(|it| it.taken.as_millis())), [250, 500, 750, 1_000]);
+}
