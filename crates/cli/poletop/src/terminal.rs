@@ -26,3 +26,11 @@ pub fn show_error(error: &anyhow::Error) {
     }
     error.chain().filter_map(|cause| cause.downcast_ref()).for_each(show);
 }
+
+/// For a command that runs for good. A log that nobody reads must not stop it: lines beyond the limit are dropped.
+pub fn start_log() -> tracing_appender::non_blocking::WorkerGuard {
+    let log = tracing_appender::non_blocking::NonBlockingBuilder::default().buffered_lines_limit(4096);
+    let (writer, flush_at_exit) = log.finish(std::io::stderr());
+    tracing_subscriber::fmt().with_writer(writer).with_ansi(false).with_target(false).init();
+    flush_at_exit
+}

@@ -85,7 +85,8 @@ impl Gateway {
     }
 }
 
-fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
+/// The files of the gateways in a folder, and in those up to `depth` below it.
+pub fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
     let mut found = Vec::new();
     for path in folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()) {
         if path.ends_with(gateway::CONFIG_FILE) {
@@ -105,7 +106,7 @@ fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
     found
 }
 
-fn name_in(config_file: &Path) -> Option<String> {
+pub fn name_in(config_file: &Path) -> Option<String> {
     let credentials = gateway::Config::read(config_file).ok()?.load_credentials(config_file.parent()?).ok()?;
     Some(credentials.identity().name.clone())
 }

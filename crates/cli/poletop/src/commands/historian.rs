@@ -40,10 +40,7 @@ impl Historian {
         let Historian { data: folder, listen, metrics, keep, keep_totals, look: look_every, period, cluster } = self;
         crate::allocator::prefer_speed();
         let period_s = period.as_secs().try_into().unwrap_or(u16::MAX);
-        // A log that nobody reads must not stop the historian: lines beyond the limit are dropped.
-        let log = tracing_appender::non_blocking::NonBlockingBuilder::default().buffered_lines_limit(4096);
-        let (writer, _flush_at_exit) = log.finish(std::io::stderr());
-        tracing_subscriber::fmt().with_writer(writer).with_ansi(false).with_target(false).init();
+        let _flush_at_exit = crate::terminal::start_log();
         let options = Options { folder, listen, metrics, period_s, look_every, keep, keep_totals };
         let historian = poletop_historian::Historian::start(options, cluster.profile()?)?;
         println!("Serving history and alarms on {}", historian.address());

@@ -26,6 +26,7 @@ mod init;
 mod keeper;
 mod lacking;
 mod merge;
+mod mqtt;
 mod node;
 mod overrides;
 mod plant;
@@ -170,6 +171,8 @@ commands! {
         Node(node::Node),
         /// Run a gateway: the one writer to some equipment
         Gateway(gateway::Gateway),
+        /// Give the gateways of this machine their meters' readings, from an MQTT broker
+        Mqtt(mqtt::Mqtt),
         /// Say what a SunSpec device is, how quickly it measures and answers, and whether it can keep the promises
         Probe(probe::Probe),
         /// Keep the history and the alarms, on a machine that is not a controller

@@ -38,10 +38,7 @@ impl Scada {
         if self.check {
             return Ok(check(&points, &client));
         }
-        // A log that nobody reads must not stop the outstation: lines beyond the limit are dropped.
-        let log = tracing_appender::non_blocking::NonBlockingBuilder::default().buffered_lines_limit(4096);
-        let (writer, _flush_at_exit) = log.finish(std::io::stderr());
-        tracing_subscriber::fmt().with_writer(writer).with_ansi(false).with_target(false).init();
+        let _flush_at_exit = crate::terminal::start_log();
         for (protocol, address) in poletop_scada::start(points, self.points.parent().unwrap_or(Path::new("")), client)?
         {
             println!("Serving {protocol} on {address}");

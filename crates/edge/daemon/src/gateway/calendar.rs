@@ -64,6 +64,10 @@ impl WallClock {
         self.at(now, time, uptime.as_millis().try_into().ok()?, is_synchronised)
     }
 
+    pub fn is_trusted(&mut self) -> bool {
+        self.read(crate::clock::now()).is_some()
+    }
+
     /// The file is written by another thread, and only a restart is the worse for its loss.
     fn note_synchronised(&mut self, present: Synchronised) {
         if self.last_good.is_some_and(|last| present.is_within(SAVE_PERIOD_S, &last)) {

@@ -9,6 +9,7 @@ mod together;
 
 use std::path::Path;
 
+pub use calendar::WallClock;
 pub use config::{CONFIG_FILE, Config};
 pub use daemon::Daemon;
 pub use poletop_drivers::{DriverConfig, EquipmentConfig};
