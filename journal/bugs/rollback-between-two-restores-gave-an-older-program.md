@@ -6,4 +6,9 @@
 
 **Fix.** The editions are interleaved. A plain union would not do: a program that only one history had deployed or removed would carry over into the other's revisions. So at each deploy, every program gets what it had in that deploy's history. `after_two_restores_a_rollback_gives_the_program_of_the_revision_named` tests that with named programs.
 
-**Still open, from reading the code and not reproduced.** If empty keepers take a deploy before they hear from any controller, it may have a revision that the backup also used. A restore then renumbers its record but not the deploy, so a rollback to either number can give the other's program. And a restore whose backup has the later deploy keeps none of the keepers' own deploys, though `history` lists them. Both are older than the editions.
+## Two deploys with one revision
+
+This was found by reading that code. Empty keepers that hear from no controller number their deploys from 1 again. A restore moved their records to after the backup's, but not the deploys, so a rollback to either number could give the other's program.
+And if the backup had the later deploy, the keepers' own were dropped, though `history` listed them. A rollback to one of those silently gave the backup's last program.
+
+Deploys and editions now move with their records, and both histories' deploys are always kept. The tests are `a_rollback_gives_the_program_that_the_history_lists…` and `a_restore_keeps_the_keepers_own_deploys…`.

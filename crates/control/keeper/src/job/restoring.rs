@@ -15,7 +15,9 @@ use poletop_plan::{Contact, NodeId, Revision};
 use super::{Job, Planner, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
 use crate::clock::Mark;
-use crate::ledger::{Content, Edit, Fact, Facts, GridModel, Past, Recovery, add_operator_revocations, joined};
+use crate::ledger::{
+    Content, Edit, Fact, Facts, GridModel, Past, Recovery, add_operator_revocations, joined, renumbering,
+};
 use crate::{Change, Request};
 
 const LEAP: u64 = 1_000_000;
@@ -83,13 +85,14 @@ impl Job {
         // Devices are where the later of the two deploys put them.
         let is_ahead = own.deploys.last().is_some_and(|own| own.revision >= deploy.revision);
         let before = if is_ahead { own } else { &*theirs.content };
+        let records = joined(backup.archive.into_iter().chain(theirs.records()).collect(), &self.history);
         let mut base = before.clone();
+        if let Some(records) = &records {
+            let (own, backups) = (own.renumbered(&renumbering(&self.history, records)), &*theirs.content);
+            base = if is_ahead { own.with_deploys_of(backups) } else { backups.with_deploys_of(&own) };
+        }
         base.facts = self.still_standing(&theirs.content.facts, taken, age);
         base.programs.shadows = theirs.content.programs.shadows.clone();
-        let records = joined(backup.archive.into_iter().chain(theirs.records()).collect(), &self.history);
-        if is_ahead && records.is_some() {
-            base.add_earlier_deploys_of(&theirs.content);
-        }
         base.add_what_lasts_of(own);
         base.add_what_lasts_of(&theirs.content);
 
@@ -98,7 +101,7 @@ impl Job {
         let last_record = Revision(theirs.revision.0.saturating_add(self.history.len() as u64));
         let revision = self.leap(&base, last_record, by_calendar)?;
         let model = &with_addresses_of(&own.keepers, model)?;
-        let programs = before.programs.texts_to_become(&theirs.content.programs);
+        let programs = base.programs.texts_to_become(&theirs.content.programs);
         let deploy = Edit::Deploy { programs, model: Some(model.clone()) };
         let deploy = moving::note_moves(before, leaving::settle(before, deploy, revision, leave)?, revision)?;
         let mut gateways = BTreeSet::new();

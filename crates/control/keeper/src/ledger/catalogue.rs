@@ -156,7 +156,7 @@ impl Catalogue {
 
     /// Interleaves the editions of two histories, each given with the revisions of its deploys. At each of those, every
     /// program is what it was in that history, even if the other had changed it just before. These win a tie.
-    pub(super) fn add_earlier_editions_of(&mut self, other: &Catalogue, [own, theirs]: [Vec<Revision>; 2]) {
+    pub(super) fn add_editions_of(&mut self, other: &Catalogue, [own, theirs]: [Vec<Revision>; 2]) {
         let join = |name: &ProgramName| {
             let mut moments = BTreeMap::new();
             for (catalogue, deploys) in [(other, &theirs), (&*self, &own)] {
@@ -177,6 +177,15 @@ impl Catalogue {
         };
         let names = BTreeSet::from_iter(self.editions.keys().chain(other.editions.keys()));
         self.editions = names.into_iter().map(join).filter(|(_, editions)| !editions.is_empty()).collect();
+        self.linked = Arc::default();
+    }
+
+    pub(super) fn renumber(&mut self, moved: impl Fn(Revision) -> Revision) {
+        for editions in self.editions.values_mut() {
+            editions.iter_mut().for_each(|edition| edition.revision = moved(edition.revision));
+            editions.sort_by_key(|edition| edition.revision);
+        }
+        self.linked = Arc::default();
     }
 
     /// For a copy that has just been decoded.

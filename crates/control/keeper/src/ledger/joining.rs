@@ -1,6 +1,6 @@
 //! Joins a backup's history to the keepers' own: first what both have, then the rest of the backup's, then the rest of theirs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::Revision;
 
@@ -35,6 +35,12 @@ pub fn joined(mut theirs: Vec<Record>, own: &[Record]) -> Option<Vec<Record>> {
     let later = following(&theirs, own.iter().filter(|it| !is_older(it)).cloned());
     theirs.extend(later);
     Some(theirs)
+}
+
+/// From the old revision of each of the keepers' `own` records to its new one, if [`joined`] has moved it.
+pub fn renumbering(own: &[Record], joined: &[Record]) -> BTreeMap<Revision, Revision> {
+    let new = BTreeMap::from_iter(joined.iter().map(|it| (it.identity(), Revision(it.revision))));
+    own.iter().filter_map(|it| Some((Revision(it.revision), *new.get(&it.identity())?))).collect()
 }
 
 /// Those of `later` that `earlier` lacks, with new revisions where they had used its own. A gap among them stays one.

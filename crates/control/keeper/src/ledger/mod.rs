@@ -31,7 +31,7 @@ pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
 pub use facts::Fact;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
-pub use joining::joined;
+pub use joining::{joined, renumbering};
 pub use model::{GridModel, ModelHash, ModelPatch};
 pub use overrides::{MOST_LIFTED_BY_NAME, Numbering, OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
 pub use poletop_compiler::{DroppedOutput, LeftDevice};

@@ -3,7 +3,7 @@
 //! The programs, the grid model, the facts and the shadows become the backup's. Nothing else goes back: not the keepers, a
 //! revocation, an override, a schedule, the history, or what is known of the gateways.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_plan::kept::Drops;
@@ -128,17 +128,28 @@ impl Content {
         self.deploys.last().and_then(|deploy| Some((deploy, self.models.get(&deploy.model)?)))
     }
 
+    /// A rollback names a deploy by its revision in the history, so the two must move together.
+    pub fn renumbered(&self, moves: &BTreeMap<Revision, Revision>) -> Content {
+        let (mut content, moved) = (self.clone(), |old| moves.get(&old).copied().unwrap_or(old));
+        content.deploys.iter_mut().for_each(|deploy| deploy.revision = moved(deploy.revision));
+        content.deploys.sort_by_key(|deploy| deploy.revision);
+        content.programs.renumber(moved);
+        content
+    }
+
     /// With their patches, so that they can be rolled back to. The next deploy drops the oldest, if they are too many.
-    pub fn add_earlier_deploys_of(&mut self, other: &Content) {
-        let revisions = [&*self, other].map(|it| it.deploys.iter().map(|deploy| deploy.revision).collect());
-        self.programs.add_earlier_editions_of(&other.programs, revisions);
-        self.deploys.extend(other.deploys.iter().cloned());
-        self.deploys.sort_by_key(|deploy| deploy.revision);
-        self.deploys.dedup_by_key(|deploy| deploy.revision);
-        self.patched = [&*other.patched, &*self.patched].concat().into();
+    pub fn with_deploys_of(&self, other: &Content) -> Content {
+        let revisions = [self, other].map(|it| it.deploys.iter().map(|deploy| deploy.revision).collect());
+        let mut both = self.clone();
+        both.programs.add_editions_of(&other.programs, revisions);
+        both.deploys.extend(other.deploys.iter().cloned());
+        both.deploys.sort_by_key(|deploy| deploy.revision);
+        both.deploys.dedup_by_key(|deploy| deploy.revision);
+        both.patched = [&*other.patched, &*self.patched].concat().into();
         for (&hash, model) in &other.models {
-            self.models.entry(hash).or_insert_with(|| model.clone());
+            both.models.entry(hash).or_insert_with(|| model.clone());
         }
+        both
     }
 
     /// Adds what no restore takes back.

@@ -405,3 +405,42 @@ fn after_two_restores_a_rollback_gives_the_program_of_the_revision_named() {
         assert_eq!(cluster.files(), files, "{program} to {to}");
     }
 }
+
+/// Keepers that have heard from no controller number their deploys from 1 again, and a restore moves those after the backup's.
+#[test]
+fn a_rollback_gives_the_program_that_the_history_lists_though_two_deploys_had_one_revision() {
+    for stopgaps in [1, 4] {
+        let mut cluster = Cluster::of_three_teams();
+        cluster.save(edition("market", 6));
+        let (backup, (_, model)) = (cluster.backup(), cluster.read().as_deployed().unwrap());
+        cluster.lose_every_disk(seconds(1));
+        cluster.plans.clear();
+        assert_eq!(cluster.save(Change::deploy(Some(program("stopgap.rules", CURTAIL)), Some(&model))), 1);
+        (0..stopgaps).for_each(|at| _ = cluster.save(edition("market", 10 + at)));
+        cluster.save(edition("storm", 8));
+        cluster.save(restore(&backup));
+        assert_eq!(cluster.files(), "curtail market-6 thermal-5");
+        let history = cluster.history();
+        let own = (0..stopgaps).map(|at| format!("market-{}", 10 + at));
+        for file in own.chain(["market-4".to_owned(), "market-6".to_owned()]) {
+            let listed = 1 + history.iter().position(|what| what.contains(&format!("{file}.rules"))).unwrap();
+            cluster.save(Change::rollback_of(Some(name("market")), false, Some(listed as u64)));
+            assert_eq!(cluster.files(), format!("curtail {file} thermal-5"), "{stopgaps} stopgaps, to {listed}");
+        }
+    }
+}
+
+#[test]
+fn a_restore_keeps_the_keepers_own_deploys_though_the_backup_has_a_later_one() {
+    let mut cluster = Cluster::of_three_teams();
+    let (backup, (_, model)) = (cluster.backup(), cluster.read().as_deployed().unwrap());
+    cluster.lose_every_disk(seconds(1));
+    cluster.plans.clear();
+    cluster.save(Change::deploy(Some(program("stopgap.rules", CURTAIL)), Some(&model)));
+    cluster.save(edition("storm", 8));
+    cluster.save(restore(&backup));
+    assert_eq!(cluster.files(), "curtail market-4 thermal-5");
+    assert!(cluster.history()[3].contains("stopgap.rules"));
+    cluster.save(Change::rollback_of(Some(ProgramName::MAIN), false, Some(4)));
+    assert_eq!(cluster.files(), "stopgap market-4 thermal-5");
+}
