@@ -142,9 +142,11 @@ pub struct Leaf {
 
 impl SharesName {
     /// That of a gateway's bare readings. The declarations of its states are in it, since they say what those rows mean.
-    pub fn of_readings(inputs: &[Input], outputs: &[Output]) -> SharesName {
+    /// So is the program's name, since another's states and ages are its own, however they are declared.
+    pub fn of_readings(program: &ProgramName, inputs: &[Input], outputs: &[Output]) -> SharesName {
         let states = Vec::from_iter(outputs.iter().filter(|it| matches!(it.kind, OutputKind::State(_))));
-        let text = postcard::to_stdvec(&(inputs, states)).expect("a duty always encodes");
+        let mut text = postcard::to_stdvec(&(inputs, states)).expect("a duty always encodes");
+        text.extend(program.as_str().bytes().filter(|_| !program.is_main()));
         SharesName(crate::hash_tree::short(blake3::derive_key("poletop 1 readings", &text)))
     }
 }

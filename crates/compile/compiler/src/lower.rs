@@ -134,7 +134,8 @@ impl<'a> Lowering<'a> {
         let circuit = Arc::new(draft.circuit);
         ends.silent = Evaluator::new(circuit.clone()).rows_up();
         ends.limits = limits::of_frames(&circuit).into();
-        let shares = self.naming.of_gateway(&circuit, SharesName::of_readings(&draft.inputs, &draft.outputs));
+        let readings = SharesName::of_readings(&self.ground.skeleton.program.name, &draft.inputs, &draft.outputs);
+        let shares = self.naming.of_gateway(&circuit, readings);
         let (shape, constants) = match (Arc::unwrap_or_clone(circuit), draft.fallback) {
             (circuit, Some(fallback)) => Shape::of_both(circuit, fallback),
             (circuit, None) => Shape::of(circuit),

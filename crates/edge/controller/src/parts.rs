@@ -361,7 +361,7 @@ impl Parts {
             let Some(place) = slot.running.as_ref().and_then(|it| it.place_of(sender.id)) else { continue };
             let leaf = Port::Below(place).gateway_of(&part).map(|at| &part.gateways[at]);
             if let Some(running) =
-                slot.running.as_mut().filter(|_| leaf.and_then(|it| readings_for(it, frame)).is_some())
+                slot.running.as_mut().filter(|_| leaf.and_then(|it| readings_for(&part, it, frame)).is_some())
             {
                 let header = Header::Up(Up { kind: Kind::Plain, is_chosen: false, ..up });
                 _ = running.hear(Port::Below(place), sender, Note::new(note.channel, header, note.frame.clone()), out);

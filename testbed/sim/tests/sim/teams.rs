@@ -1,6 +1,7 @@
 //! Several programs on the same inverters, and a judge that notices when their claims are merged wrongly.
 
 use poletop_language::{Grid, Model, Number, Readings};
+use poletop_protocol::Trace;
 use poletop_record::{Record, Source, Write};
 use poletop_reference::{Reference, Together};
 use poletop_scenario::{Happening, PlantEvent, ProgramText, Request, Scenario};
@@ -92,7 +93,7 @@ fn a_program_comes_and_goes_beside_main_with_no_failsafe_and_main_keeps_its_plan
     outcome.assert_no_failsafe();
     let traces = outcome.record.plant.traces.iter().flat_map(|traces| traces.iter());
     let of_main = |trace| match trace {
-        poletop_protocol::Trace::Started { program, revision, .. } if program.is_main() => Some(revision),
+        Trace::Started { program, revision, .. } if program.is_main() => Some(revision),
         _ => None,
     };
     assert_eq!(std::collections::BTreeSet::from_iter(traces.filter_map(of_main)).len(), 1);
@@ -128,4 +129,23 @@ fn the_judge_catches_each_wrong_merge() {
     record.revisions.values_mut().for_each(|saved| saved.grid.sheets.extend(halved.sheets.clone()));
     let verdict = poletop_verify::verify(&record);
     assert!(verdict.violations.convergence > 0 && verdict.to_string().contains("as `thermal` claimed it"), "{verdict}");
+}
+
+/// A host uses a lagging gateway's bare readings in any newer tree that takes readings of that name.
+#[test]
+fn no_program_takes_anothers_readings_though_they_declare_them_alike() {
+    let mut stage = Stage::example_village("village", 1.0);
+    let copy = team("voltage").text.replace("program voltage", "program copy");
+    (stage.0.program, stage.0.beside) = (team("voltage"), vec![ProgramText { name: "copy.rules".into(), text: copy }]);
+    let mut names = std::collections::BTreeMap::<_, std::collections::BTreeSet<_>>::new();
+    for traces in &Outcome::with_nothing_to_converge(&stage.0, Default::default()).record.plant.traces {
+        for pair in Vec::from_iter(traces.iter()).windows(2) {
+            if let [Trace::Started { program, inputs, .. }, Trace::Named { sends, .. }] = pair
+                && !inputs.is_empty()
+            {
+                names.entry(program.to_string()).or_default().extend(sends.iter().map(|name| name.0));
+            }
+        }
+    }
+    assert!(names["voltage"].is_disjoint(&names["copy"]));
 }

@@ -23,8 +23,8 @@ struct StandIn {
 }
 
 /// The gateway's bare readings, if the frame has them and they are just those that this leaf takes.
-pub fn readings_for<'a>(leaf: &Leaf, frame: &'a Arc<Frame>) -> Option<&'a Arc<Frame>> {
-    let name = frame.others.first().map(|_| SharesName::of_readings(&leaf.inputs, &leaf.outputs))?;
+pub fn readings_for<'a>(part: &Part, leaf: &Leaf, frame: &'a Arc<Frame>) -> Option<&'a Arc<Frame>> {
+    let name = frame.others.first().map(|_| SharesName::of_readings(&part.program, &leaf.inputs, &leaf.outputs))?;
     frame.all().find(|it| it.shares == Some(name))
 }
 
@@ -32,7 +32,7 @@ impl StandIns {
     /// What the gateway at this place would have sent, had it had the plan.
     pub fn shares(&mut self, part: &Part, place: usize, heard: &Received, out: &mut Outside) -> Option<Received> {
         let leaf = part.gateways.get(place.checked_sub(part.children.len())?)?;
-        let readings = Received { frame: readings_for(leaf, &heard.frame)?.clone(), ..*heard };
+        let readings = Received { frame: readings_for(part, leaf, &heard.frame)?.clone(), ..*heard };
         match self.0.entry(place) {
             Entry::Occupied(known) => known.into_mut().shares(readings, out),
             Entry::Vacant(new) => new.insert(StandIn::new(part, leaf, out)?).shares(readings, out),
@@ -56,7 +56,7 @@ impl StandIn {
             inputs: Vec::new(),
             outputs: Vec::new(),
         });
-        let takes = || vec![SharesName::of_readings(&leaf.inputs, &leaf.outputs)];
+        let takes = || vec![SharesName::of_readings(&part.program, &leaf.inputs, &leaf.outputs)];
         out.trace(|| Trace::Named { part: number, sends: vec![leaf.shares], takes: takes() });
         Some(StandIn { number, computation, last: None })
     }

@@ -95,7 +95,7 @@ impl Plan {
         });
         out.trace(|| Trace::Named {
             part,
-            sends: vec![shares, SharesName::of_readings(inputs, outputs)],
+            sends: vec![shares, SharesName::of_readings(&duty.program, inputs, outputs)],
             takes: Vec::new(),
         });
         let charge =
