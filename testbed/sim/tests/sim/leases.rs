@@ -2,11 +2,11 @@
 
 use poletop_language::Attachment;
 use poletop_record::{Source, Write};
-use poletop_scenario::{Fault, Happening, PlantEvent, Quantity};
+use poletop_scenario::{Fault, Happening, PlantEvent, Quantity, Request};
 
 use crate::field::{with_fault, with_fault_at};
 use crate::outcome::Outcome;
-use crate::stage::{KILL, Stage, named, seconds};
+use crate::stage::{CUT, KILL, Stage, named, seconds};
 use crate::states::{cuts, swell, village};
 
 const CUT_IF_HOT: &str = "limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I).";
@@ -160,5 +160,28 @@ fn news_is_as_quick_once_every_controller_has_restarted() {
     outcome.assert_no_failsafe();
     for inverter in outcome.inverters("feeder", "f1") {
         assert!(matches!(cuts(&outcome, inverter)[..], [13.0..13.4]), "{:?}", cuts(&outcome, inverter));
+    }
+}
+
+/// The fact changes what every gateway sends up.
+fn with_a_fact_under_a_total(timing: &str) -> Stage {
+    let rules = "fact tight(; on: 0..1) everywhere.
+        top(max V) if voltage(_, V). top(max V * 2) if voltage(_, V), tight(1).
+        limit(I, 5) if inverter(I, _). limit(I, 3) if inverter(I, _), top(V), V > 1.5.";
+    let mut stage = declaring(timing, village(rules, 12.0));
+    stage.0.program.text = stage.0.program.text.replace("pu: number) at bus.", "pu: number) at bus optional.");
+    stage.ask(3.1, Request::Put { relation: "tight".into(), row: [("on".into(), "1".into())].into() })
+}
+
+#[test]
+fn a_fact_fails_nothing_safe_beside_a_dead_gateway_or_a_host_that_is_cut_off() {
+    let stage = || with_a_fact_under_a_total("lease 30 s.");
+    let first_host = named(&stage().hosts_of("bus/f1b5")[..1]);
+    for faulty in [with_fault_at("f1b2", stage(), 3.0, KILL, 20.0), stage().fault(3.0, CUT, first_host, 20.0)] {
+        for outcome in faulty.draws(3).map(play) {
+            let writes = outcome.writes("limit", "f1i1").map(|it| (it.source, it.value.to_f64()));
+            assert_eq!(Vec::from_iter(writes).last(), Some(&(Source::Rule, 3.0)));
+            outcome.assert_no_failsafe();
+        }
     }
 }

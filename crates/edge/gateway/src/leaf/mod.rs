@@ -8,6 +8,7 @@
 
 mod drift;
 mod fallback;
+mod haste;
 mod obeying;
 mod plan;
 mod reading;
@@ -55,6 +56,8 @@ pub struct Leaf {
     arrived: Vec<Heard>,
     /// If the last answer was refused: when to ask for younger readings, and how young. The next may be taken without.
     doubt: Option<(Instant, Instant)>,
+    /// When it last asked for younger readings for the sake of a change of plan.
+    hastened: Instant,
 }
 
 fn channel_of(duty: &Duty) -> Channel {
@@ -80,6 +83,7 @@ impl Leaf {
             said: (Revisions::new(), Currency::Current),
             arrived: Vec::new(),
             doubt: None,
+            hastened: Instant::LONG_AGO,
         }
     }
 

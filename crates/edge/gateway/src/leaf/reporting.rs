@@ -31,6 +31,7 @@ impl Leaf {
     pub fn report(&mut self, is_behind: bool, devices: &Devices, out: &mut Outside) {
         let (now, wanted) = (out.now, self.wanted(devices, out));
         self.ask_for_what_is_awaited(&devices.outputs, out);
+        self.hasten_a_change(&devices.outputs, out);
         self.unserved.want(wanted.last().copied().unwrap_or_default(), now);
         self.edge.set_retiring(wanted.is_empty());
         if self.edge.has_retired(now) {
@@ -132,7 +133,7 @@ impl Leaf {
         let Plan { charge, running, is_reading, .. } = self.newest();
         let reader = &running.as_ref().filter(|_| *is_reading && self.said.1 != Currency::Current)?.reader;
         let readings = reader.last().filter(|it| !it.shares_rows && it.size() <= MOST_BARE_READINGS)?;
-        let shares = Some(SharesName::of_readings(&charge.duty.inputs, &charge.duty.outputs));
+        let shares = Some(SharesName::of_readings(&charge.duty.program, &charge.duty.inputs, &charge.duty.outputs));
         (!reader.shows_a_timer(charge)).then(|| Frame { shares, edition: charge.edition(), ..Frame::clone(readings) })
     }
 

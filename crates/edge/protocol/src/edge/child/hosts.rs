@@ -39,7 +39,8 @@ impl Child {
         is_chosen
     }
 
-    pub(super) fn ask_all(&mut self) {
+    /// Its next note is urgent, and goes to every host.
+    pub fn ask_all(&mut self) {
         (self.answered, self.tried) = (Instant::NEVER, Instant::LONG_AGO);
         self.unechoed = self.sent.as_ref().map(|_| Unechoed { since: self.sent_at(), next_try: Instant::LONG_AGO });
     }
