@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use poletop_controller::Remote;
 use poletop_controller::inspect::{Question, Reply, Step};
 use poletop_language::Number;
-use poletop_plan::{Lane, NodeId, PlanName, Rows};
+use poletop_plan::{Lane, NodeId, PlanName};
 use poletop_protocol::leaf::{numbers, split_readings};
 use poletop_protocol::report::GatewayStep;
 
@@ -28,13 +28,23 @@ pub struct Cut {
     /// The parent that some part on the way up could not reach, and answered without.
     pub lost_parent: Option<Position>,
     /// For each gateway that is in it, under its part: the frame that gives its readings of some lanes.
-    frames: BTreeMap<(Position, NodeId), Vec<(Lanes, AgedRows)>>,
+    frames: BTreeMap<(Position, NodeId), Vec<(Lanes, UsedStep)>>,
     /// Whether the command needed no readings but its own gateway's.
     is_local: bool,
 }
 
-/// Readings, with the age in milliseconds of the oldest when they were used.
-type AgedRows = (u32, Rows);
+/// A gateway's step, with the age of its frame when that was used.
+struct UsedStep {
+    step: GatewayStep,
+    age_ms: u32,
+}
+
+impl UsedStep {
+    fn age_of(&self, input: usize) -> u32 {
+        let on_the_way = self.age_ms.saturating_sub(self.step.age_ms);
+        self.step.ages_ms.get(input).map_or(self.age_ms, |own| own.saturating_add(on_the_way))
+    }
+}
 
 /// A gateway's choice that is still to be fetched.
 struct WantedChoice {
@@ -87,7 +97,7 @@ impl Inspector {
             let step = self.recall_readings(world, [(host, own)]).remove(&own).ok_or(Vec::new())?;
             (answer, cut.is_local) = (step.parent, step.parent.is_none());
             let lanes = if cut.is_local { Lanes::MAX } else { 2 << scope.nodes[&position].depth };
-            cut.frames.insert((position, gateway), vec![(lanes, (step.age_ms, step.readings))]);
+            cut.frames.insert((position, gateway), vec![(lanes, UsedStep { age_ms: step.age_ms, step })]);
         }
         let mut wanted = Vec::from_iter(answer.map(|remote| Wanted { remote, position, lanes: None }));
         let mut choices = Vec::new();
@@ -114,8 +124,8 @@ impl Inspector {
             return Err(sites);
         }
         for WantedChoice { remote, position, lanes, age_ms, .. } in choices {
-            let readings = recalled[&remote].readings.clone();
-            cut.frames.entry((position, remote.controller)).or_default().push((lanes, (age_ms, readings)));
+            let step = recalled[&remote].clone();
+            cut.frames.entry((position, remote.controller)).or_default().push((lanes, UsedStep { step, age_ms }));
         }
         Ok(cut)
     }
@@ -212,12 +222,12 @@ impl Cut {
                 for (at, wanted) in inputs.iter().enumerate().filter(|(_, input)| is_subject || input.lane <= deepest) {
                     let step = in_lane(self.steps.get(&position), wanted.lane);
                     let frame = in_lane(frames, wanted.lane);
-                    let values = frame.and_then(|(_, rows)| numbers(split_readings(rows, widths()).nth(at)??));
+                    let values = frame.and_then(|it| numbers(split_readings(&it.step.readings, widths()).nth(at)??));
                     let id = program.relation_named(&wanted.name);
                     let values = values.filter(|values| id.is_none_or(|id| program.relations[id].admits(values)));
                     let (input, device) = (wanted.name.to_string(), wanted.device.id.to_string());
                     let site = world.name(node.site);
-                    let Some((&(age_ms, _), values)) = frame.zip(values) else {
+                    let Some((age_ms, values)) = frame.map(|it| it.age_of(at)).zip(values) else {
                         let (site_silent, gateway_silent) =
                             (step.is_none() && frame.is_none(), step.is_some() && frame.is_none());
                         let (gateway, is_scheduled) = (gateway.to_string(), wanted.is_scheduled);

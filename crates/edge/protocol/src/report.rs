@@ -94,8 +94,10 @@ impl Report {
 pub struct GatewayStep {
     /// For an answer, the site's answer that it was made from, if its outputs need one.
     pub parent: Option<Remote>,
-    /// That of the oldest reading, when the step was made.
+    /// That of the frame, when the step was made. It is the oldest reading's, unless a slow meter's is held.
     pub age_ms: u32,
+    /// That of each input's reading then. It is empty under the usual times, when all are about as old as the frame.
+    pub ages_ms: Box<[u32]>,
     /// Of the duty's inputs.
     pub readings: Rows,
 }

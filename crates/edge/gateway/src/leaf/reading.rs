@@ -103,8 +103,15 @@ impl Reader {
         let Some(frame) = &self.last else { return };
         out.trace(|| Trace::Read { part: charge.number, choice: number, readings: self.taken.clone() });
         self.steps.drain(..self.steps.partition_point(|&(_, at, _)| out.now - at > RECALLED_FOR));
-        let age_ms = (out.now - frame.measured()).as_millis() as u32;
-        self.steps.push_back((number, out.now, GatewayStep { parent, age_ms, readings: frame.rows.clone() }));
+        let age_ms = |at: Instant| (out.now - at).as_millis() as u32;
+        let may_differ = self.shelf_lives.iter().any(|&life| life != ShelfLife::default());
+        let ages = self.taken.iter().filter(|_| may_differ).map(|it| it.as_ref().map_or(0, |it| age_ms(it.taken)));
+        let (ages_ms, readings) = (ages.collect(), frame.rows.clone());
+        self.steps.push_back((
+            number,
+            out.now,
+            GatewayStep { parent, age_ms: age_ms(frame.oldest), ages_ms, readings },
+        ));
     }
 
     /// The last frame's readings have gone up.
