@@ -45,6 +45,8 @@ After a lapse a `hold` output now waits for a leader however long that takes. It
   To a node, that looks just like a new stop from a keeper that reaches no leader, which must hold. Only a list with no end could tell them apart. Two other ways were weighed and not built.
   A leader could seal the position that the stop is about to have, but a later term would then cover a stop that was never committed, and end it. Or the gateway could keep the stop to itself until it
   has a newer manifest, which may show that it has been covered. That would not help a pole that was off, and would keep a real stop from restored keepers.
+  So each gateway now keeps on its own disk the last 4,096 lifts that have left that list, for as long as the key that listed them counts. It obeys none of those stops. That costs no byte on any link.
+  Controllers still pass the stop on, since the keepers must list it again for the gateway that brought it. That one, and any that is new or has lost its disk or the sealer's key since, is stopped for those seconds.
 
 ## What is left
 

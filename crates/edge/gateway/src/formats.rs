@@ -50,6 +50,7 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         commands: all(old.commands, command)?,
         directives: all(Vec::from_iter(old.directives.into_iter().filter(|it| it.piece.is_some())), directive)?,
         manifests: Manifests::default(),
+        old_lifts: Vec::new(),
         booklet: old.schedules.map(booklet),
         bundle: 0,
         ended_timers: Default::default(),

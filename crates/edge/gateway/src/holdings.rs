@@ -9,10 +9,15 @@ use poletop_plan::directive::{Directive, DirectiveId, Subject};
 use poletop_plan::manifest::{CheckedManifest, Manifest, Manifests};
 use poletop_plan::permit::InForce;
 use poletop_plan::schedule::Mark;
-use poletop_plan::{NodeId, Revision, Revocations, SiteId};
+use poletop_plan::{KeyId, NodeId, Revision, Revocations, SiteId};
 
 /// Beyond so many, it drops the second oldest. If it dropped the oldest, a stream of saves could keep them all out.
 const MOST_AWAITED: usize = 4;
+/// That is a stop a day for eleven years. The bound is for a thief, who could list any number.
+const MOST_OLD_LIFTS: usize = 4_096;
+
+/// Lifts that manifests have ceased to list by name, oldest first, each with the key that listed it last.
+pub type OldLifts = Vec<(Subject, KeyId)>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Holdings {
@@ -22,6 +27,8 @@ pub struct Holdings {
     assigned: Revision,
     /// The newest of these is in force.
     whole: Manifests,
+    /// A gateway that has long been off can bring such a stop back, and it is passed on until the keepers list it again.
+    pub old_lifts: OldLifts,
     /// Those that are newer, oldest first.
     awaited: Vec<CheckedManifest>,
     /// All that have come, by their site and its gateways, until a later one is in force. One that never comes into force may
@@ -48,8 +55,8 @@ pub enum Effect {
 impl Holdings {
     pub fn new(me: NodeId, stored: Manifests, overrides: impl Iterator<Item = Subject>) -> Holdings {
         let inherited = overrides.filter(|_| stored.newest().is_none()).collect();
-        let (awaited, heard) = Default::default();
-        Holdings { me, site: None, assigned: Revision(0), whole: stored, awaited, heard, inherited }
+        let (old_lifts, awaited, heard) = Default::default();
+        Holdings { me, site: None, assigned: Revision(0), whole: stored, old_lifts, awaited, heard, inherited }
     }
 
     pub fn to_store(&self) -> &Manifests {
@@ -131,11 +138,20 @@ impl Holdings {
         let newest = self.awaited.iter().rposition(is_whole).and_then(|last| self.awaited.drain(..=last).next_back());
         let has_another = newest.is_some();
         if let Some(newest) = newest {
+            self.keep_the_lifts_left_out_of(&newest);
             self.whole.add(newest);
             self.inherited.clear();
             self.drop_the_hopeless();
         }
         self.learn_from_the_older() || has_another
+    }
+
+    fn keep_the_lifts_left_out_of(&mut self, next: &Manifest) {
+        let Some(last) = self.whole.newest() else { return };
+        let left_out = Vec::from_iter(last.lifted.iter().filter(|it| !next.lifted.contains(it)));
+        self.old_lifts.retain(|(subject, _)| !left_out.contains(&subject));
+        self.old_lifts.extend(left_out.into_iter().map(|&subject| (subject, last.sealer)));
+        self.old_lifts.drain(..self.old_lifts.len().saturating_sub(MOST_OLD_LIFTS));
     }
 
     /// Keeps each that is for the same gateways as the one in force, and covers saves which that does not. False if there is none.
@@ -159,7 +175,9 @@ impl Holdings {
     pub fn effect(&self, piece: &Directive, revocations: &Revocations) -> Effect {
         let ends_it = |it: &CheckedManifest| it.ends(piece) && !revocations.bars(it.sealer);
         let is_named = self.whole.iter().any(|it| it.names(piece.subject)) || self.inherited.contains(&piece.subject);
+        let was_lifted = |&(subject, sealer): &(Subject, KeyId)| subject == piece.subject && !revocations.bars(sealer);
         match is_named {
+            false if self.old_lifts.iter().any(was_lifted) => Effect::None,
             _ if self.whole.iter().any(ends_it) => Effect::None,
             // To end a lower bound is to tighten.
             true if !self.unfinished().any(ends_it) => Effect::BothBounds,

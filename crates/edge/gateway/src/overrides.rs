@@ -82,8 +82,10 @@ impl Overrides {
     pub fn new(me: NodeId, saved: &Saved) -> Overrides {
         let mut directives = Directives::default();
         saved.directives.iter().for_each(|held| directives.add(held.clone(), None));
+        let mut holdings = Holdings::new(me, saved.manifests.clone(), directives.pieces().map(|(id, _)| id.subject));
+        holdings.old_lifts.clone_from(&saved.old_lifts);
         Overrides {
-            holdings: Holdings::new(me, saved.manifests.clone(), directives.pieces().map(|(id, _)| id.subject)),
+            holdings,
             directives,
             applied: Vec::new(),
             lifted: Vec::new(),
@@ -309,6 +311,7 @@ impl Gateway {
         *edition = self.out.disk.change(|saved| {
             saved.directives = directives.held().map(|(_, held)| held.clone()).collect();
             saved.manifests = holdings.to_store().clone();
+            saved.old_lifts.clone_from(&holdings.old_lifts);
         });
     }
 

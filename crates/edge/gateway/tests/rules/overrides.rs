@@ -576,9 +576,8 @@ fn a_stop_that_is_lifted_by_name_cannot_come_back() {
 }
 
 #[test]
-fn known_issue_a_stop_cannot_come_back_after_a_hundred_later_stops() {
-    poletop_known::Issue { measure: "kW that the stop takes back", right: 0.0, worst: 5.0 }
-        .is(5.0 - limit_as_a_stop_comes_back(100));
+fn a_stop_cannot_come_back_after_a_hundred_later_stops() {
+    assert_eq!(limit_as_a_stop_comes_back(100), 5.0);
 }
 
 #[test]
