@@ -43,6 +43,11 @@ Each step was measured on a village whose readings always move, at 60 s and 2 s,
 The last fall was not expected and was not traced, and each figure is of one run. On real processes the droop's cut then took 0.25 to 0.38 s.
 A leap is judged against the largest recent step as well as the mean. By the mean alone, an inverter's response to each paced write would be news.
 
+## Kept choices
+
+A part kept every choice for a whole lease, which at an hour is tens of thousands, each with a frame of every child. It now keeps the last 256, and those that the last answer named.
+The count alone would not do: a parent that has stopped hearing a child goes on answering its last frame, and those answers still bring the others' news.
+
 ## Restarts
 
 A gateway that stops leaves a long lease running only at equipment whose own timer leads to the fail-safe. Its next start holds its own fail-safe back, and marks its first write as perhaps in force.
@@ -66,7 +71,6 @@ On real processes the outside check passed with a lease of 10 s. No bytes were c
 
 ## What is left
 
-- A busy part keeps its choices for a whole lease, with no bound on their number. That matters only for leases of many minutes.
 - A device that takes only a short timer is logged, and is not in `status`.
 - A gateway with no work still checks in, at about 480 B/s.
 - Seed 200000042 failed healthy devices safe for a while, and was not traced.

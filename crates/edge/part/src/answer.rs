@@ -94,7 +94,7 @@ impl Computation {
     fn answered_in(&self, answer: &Frame, lane: usize) -> Option<Arc<View>> {
         match *answer.answers.get(lane)? {
             0 if self.rules.are_a_gateways() => Some(Arc::new(View::of_no_readings(&self.rules, answer.oldest))),
-            name => self.choices.iter().rfind(|choice| choice.name == name).map(|choice| choice.view.clone()),
+            name => self.choices.named(name).cloned(),
         }
     }
 
@@ -112,6 +112,7 @@ impl Computation {
             if now - frame.oldest >= self.rules.timing.lease() {
                 return Err(Unusable::Late);
             }
+            self.choices.note_answer_to(&frame.answers);
         }
         let rows = parent.as_ref().map(|parent| &parent.frame.rows);
         self.circuit.evaluator.set_parent(rows).map_err(|_| Unusable::Malformed)?;

@@ -26,7 +26,7 @@ impl Computation {
         };
         // A new sender cannot be answered until this choice has been, so it counts as a move at every level of the tree.
         let last = self.chosen.replace(view.clone());
-        let last = last.as_ref().or(self.choices.back().map(|it| &it.view));
+        let last = last.as_ref().or(self.choices.newest());
         let has_a_new_sender = last.is_some_and(|last| view.frames.iter().zip(&last.frames).any(is_new_sender));
         self.sender_changes = self.sender_changes.wrapping_add(has_a_new_sender.into());
 
@@ -81,8 +81,7 @@ impl Computation {
 
     /// Lets answers that give this name be joined with this view, for as long as it could hold a lease.
     pub fn remember(&mut self, name: u64, view: Arc<View>, now: Instant) {
-        self.choices.retain(|choice| now - choice.view.oldest < self.rules.timing.lease());
-        self.choices.push_back(Choice { name, view });
+        self.choices.add(name, view, |view| now - view.oldest < self.rules.timing.lease());
     }
 
     /// The last choice has been sent, so it may be answered. The first time, this traces it and gives its id and its view.

@@ -18,6 +18,7 @@ mod answer;
 mod bands;
 mod below;
 mod choice;
+mod choices;
 mod circuit;
 mod coverage;
 mod devices;
@@ -25,13 +26,13 @@ mod partial;
 mod replay;
 mod view;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use answer::{Basis, Joined, Unusable};
 pub use bands::Wishes;
 use below::{Below, Kind};
 use choice::Choice;
+use choices::Choices;
 use circuit::Circuit;
 pub use coverage::Coverage;
 pub use devices::{Commands, Order};
@@ -92,8 +93,7 @@ pub struct Computation {
     circuit: Circuit,
 
     view: Option<Arc<View>>,
-    /// The views that have been sent up, oldest first.
-    choices: VecDeque<Choice>,
+    choices: Choices<Arc<View>>,
     /// That of the last pass up, until it is sent.
     offered: Option<Choice>,
     /// Its view, sent or not.
@@ -193,7 +193,7 @@ impl Computation {
             rules,
             number,
             view: None,
-            choices: VecDeque::new(),
+            choices: Choices::new(),
             offered: None,
             chosen: None,
             sender_changes: 0,
