@@ -48,8 +48,12 @@ These are single simulated runs of `curtail-tolerant.rules` on 100 controllers, 
 After a cap of 0 was put, the median inverter's limit was halved in 0.8 s, and 99% of them in 2.6 s, so the target of 2 s was missed too. At least one was not halved in the 10 s that were played.
 Nothing was run on 300 controllers.
 
+Both were played again after [floors and marks](floors-and-marks.md), for 30 s on 100 controllers with seed 7. A gateway had 1,568 B/s beside the cap, for 1,497 alone, which is 5% more.
+The devices that took over 10 s were at dark gateways, or had been cut by just under half when the readings froze. Of those in reach, half were halved in 0.3 s by the first cap and in 1.5 s by the second, and 99% in 2.1 and 2.4 s. So that target is still missed.
+A cap that is put joins 52 scopes in a new tree, which waits 1.2 s for any gateway that is dark before it first answers.
+
 ## What is not done
 
-- Each program's cost is judged alone, so several can together overload a board that each would fit.
+- `check` and `explain` sum the programs' costs, but a deploy judges each alone. A sum would walk every gateway at each change.
 - The search draws no schedules beside several programs. A record with no traces is checked only for the order of its writes.
 - The plant counts a program's fail-safe as served while another's fail-safe is tighter. `timing` and the plots read only the first program.

@@ -71,3 +71,25 @@ fn several_programs_are_checked_explained_tested_and_evaluated_together() {
     let setpoints = run("eval", &["--grid", "../grids/village", "--readings", readings.path().to_str().unwrap()]);
     assert!(setpoints.contains("f1i1"), "{setpoints}");
 }
+
+#[test]
+fn programs_that_each_fit_a_data_plan_are_warned_of_if_together_they_do_not() {
+    let folder = tempfile::tempdir().unwrap();
+    let write = |name: &str, text: &str| fs::write(folder.path().join(name), text).unwrap();
+    write("controller.csv", "id,substation,kind,gateway_mb\ns,a,substation,150\n");
+    write("bus.csv", "id,controller\nb,s\n");
+    for name in ["one", "two"] {
+        let rules = "lease 60 s. pace 2 s. table bus(id; controller) at controller. input voltage(bus; pu: number) at bus.
+            output limit(bus; kw: number) at bus take min. failsafe limit(B, 1) if bus(B, _). limit(B, V) if voltage(B, V).";
+        write(&format!("{name}.rules"), &format!("program {name}. {rules}"));
+    }
+    let said = |line: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_poletop"));
+        let output = command.current_dir(&folder).args(line.split(' ')).args(["--grid", "."]).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
+    };
+    assert!(!said("check one.rules").contains("data plan"));
+    assert!(said("check one.rules two.rules").contains("under these 2 programs together, gateway `bus/b` would use"));
+    assert!(said("explain one.rules two.rules").contains("// All 2 programs together."));
+}

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::{eprintln, println};
+use poletop_compiler::explain::{LinkModel, Together};
 use poletop_compiler::{Options, compile_all};
 use poletop_language::Diagnostics;
 
@@ -64,7 +65,8 @@ impl Check {
                 return Err(plan.unfit);
             }
             warnings.0.extend(plan.unclaimed(&programs, &grid).0);
-            warnings.0.extend(plan.warnings.0);
+            let together = Together::new(&programs, &plan, None, LinkModel::STANDARD);
+            warnings.0.extend(plan.warnings.0.into_iter().chain(together.into_iter().flat_map(|it| it.warnings().0)));
         }
         Ok(())
     }

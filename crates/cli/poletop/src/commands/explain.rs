@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::print;
-use poletop_compiler::explain::{LinkModel, Report};
+use poletop_compiler::explain::{LinkModel, Report, Together};
 use poletop_compiler::{Options, compile_all};
 use poletop_language::Diagnostics;
 
@@ -98,11 +98,16 @@ impl Explain {
         let plan = compile_all(&programs, &crate::grid_folder::load(&self.grid)?, &Options::default())?;
         let report = |program| Report::new(program, &plan, self.site.as_deref(), self.links.links());
         let reports = programs.iter().map(report).collect::<Result<Vec<_>, _>>().map_err(Diagnostics::from)?;
+        let together = Together::new(&programs, &plan, self.site.as_deref(), self.links.links());
         terminal::show(&plan.warnings);
+        together.iter().for_each(|it| terminal::show(&it.warnings()));
         let text = match (if self.json { Format::Json } else { self.format }, &reports[..]) {
-            (Format::Text, _) => Vec::from_iter(reports.iter().map(Report::to_string)).join("\n"),
+            (Format::Text, _) => {
+                let each = reports.iter().map(Report::to_string);
+                Vec::from_iter(each.chain(together.iter().map(Together::to_string))).join("\n")
+            }
             (Format::Json, [only]) => serde_json::to_string_pretty(only)? + "\n",
-            (Format::Json, _) => serde_json::to_string_pretty(&reports)? + "\n",
+            (Format::Json, _) => format!("{:#}\n", serde_json::json!({ "programs": reports, "together": together })),
             (Format::Dot, _) => reports.iter().map(Report::to_dot).collect(),
         };
         print!("{text}");

@@ -3,6 +3,7 @@
 mod overload;
 mod print;
 mod rules;
+mod together;
 
 use poletop_language::{Diagnostic, Program, RuleId};
 use rayon::prelude::*;
@@ -10,6 +11,7 @@ use serde::Serialize;
 
 pub use overload::{Overload, Resource};
 pub use rules::{LocalRule, Role};
+pub use together::Together;
 
 pub use crate::cost::bills::Bill;
 pub use crate::cost::boards::LinkModel;

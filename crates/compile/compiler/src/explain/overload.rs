@@ -9,6 +9,7 @@ use poletop_plan::Rows;
 use serde::Serialize;
 
 use super::{Origin, Outlook};
+use crate::cost::boards::{Board, LinkModel};
 use crate::cost::constants::{BOARD_BYTES_PER_S, MOST_FRAMES_IN_PER_S};
 use crate::cost::load::Load;
 use crate::layout::{NodeLayout, Send};
@@ -49,26 +50,34 @@ pub struct Overload {
     pub blame: Origin,
 }
 
+/// How much of one thing a board needs.
+pub(super) struct Demand<'a> {
+    site: &'a str,
+    pub resource: Resource,
+    pub needs: f64,
+    pub has: f64,
+}
+
+pub(super) fn demands<'a>(load: &'a Load, board: &Board, links: LinkModel) -> [Demand<'a>; 6] {
+    let kbit_s = board.kbit_s(links, load.is_pole).unwrap_or(f64::INFINITY);
+    let all = [
+        (Resource::Cpu, load.least_cpu_share, board.cores),
+        (Resource::Memory, load.least_memory_mb, board.memory_mb),
+        (Resource::Link, load.link_kbit_s(), kbit_s),
+        (Resource::Ceiling, load.ceiling_kbit_s, if load.link_kbit_s() > kbit_s { f64::INFINITY } else { kbit_s }),
+        (Resource::Bytes, load.all_bytes_per_s(), BOARD_BYTES_PER_S),
+        (Resource::Frames, load.frames_in_per_s, MOST_FRAMES_IN_PER_S),
+    ];
+    all.map(|(resource, needs, has)| Demand { site: &load.site, resource, needs, has })
+}
+
 impl Outlook<'_> {
     /// By resource, and the worst first.
     pub fn overloaded(&self) -> Vec<Overload> {
         let (mut found, commonest) = (Vec::new(), LazyCell::new(|| self.commonest_rule()));
         for (site, load) in self.sites() {
-            let board = &self.layout.site_list.at(site).board;
-            let kbit_s = board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY);
-            let demands = [
-                (Resource::Cpu, load.least_cpu_share, board.cores),
-                (Resource::Memory, load.least_memory_mb, board.memory_mb),
-                (Resource::Link, load.link_kbit_s(), kbit_s),
-                (
-                    Resource::Ceiling,
-                    load.ceiling_kbit_s,
-                    if load.link_kbit_s() > kbit_s { f64::INFINITY } else { kbit_s },
-                ),
-                (Resource::Bytes, load.all_bytes_per_s(), BOARD_BYTES_PER_S),
-                (Resource::Frames, load.frames_in_per_s, MOST_FRAMES_IN_PER_S),
-            ];
-            for (resource, needs, has) in demands.into_iter().filter(|(_, needs, has)| needs > has) {
+            let all = demands(load, &self.layout.site_list.at(site).board, self.links);
+            for Demand { resource, needs, has, .. } in all.into_iter().filter(|it| it.needs > it.has) {
                 let overload = |blame| Overload { traffic: load.clone(), resource, needs, has, blame };
                 let cause = if resource == Resource::Memory { load.largest_hosted } else { site };
                 // A board may only be a twin, or renew the leases of rules that its gateways run.
@@ -137,7 +146,13 @@ pub(super) fn greatest(shares: impl IntoIterator<Item = (RuleId, f64)>) -> Optio
 
 impl Display for Overload {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let (site, needs, has) = (&self.traffic.site, self.needs, self.has);
+        Demand { site: &self.traffic.site, resource: self.resource, needs: self.needs, has: self.has }.fmt(f)
+    }
+}
+
+impl Display for Demand<'_> {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Demand { site, needs, has, .. } = *self;
         match self.resource {
             Resource::Cpu => write!(f, "`{site}` could need {needs:.3} of a core, and has {has}"),
             Resource::Memory => write!(f, "`{site}` could need {needs:.0} MB of memory to change plans, and has {has}"),

@@ -6,9 +6,52 @@ use poletop_language::counted;
 
 use super::{Bill, DEADLINE_MS, GatewayLoad, LinkModel, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
 use crate::cost::constants::BUSY_HOURS;
-use crate::cost::load::Month;
+use crate::cost::load::{Load, Month};
 
 const OVERLOADS_SHOWN: usize = 5;
+
+/// With a site, each of its gateways. Otherwise the median, the dearest, and the one whose data plan is fullest.
+pub(super) fn write_bills(f: &mut Formatter, gateways: &[Bill], has_a_site: bool) -> fmt::Result {
+    let mut bills = Vec::from_iter(gateways);
+    if !has_a_site && !bills.is_empty() {
+        bills.sort_by(|a, b| a.mb.total_cmp(&b.mb));
+        let planned = bills.iter().copied().filter_map(|bill| Some((bill.share_of_plan()?, bill)));
+        let fullest = planned.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, bill)| bill);
+        bills = [bills[bills.len() / 2], bills[bills.len() - 1]].into_iter().chain(fullest).collect();
+        bills.dedup_by_key(|bill| &bill.gateway);
+    }
+    let Some(width) = bills.iter().map(|it| it.gateway.len().max("gateway".len())).max() else { return Ok(()) };
+    let which = if !has_a_site { "the median gateway and the dearest" } else { "each gateway" };
+    writeln!(f, "\nMegabytes a month on its own link, for {which}:")?;
+    let titles = ["calm", &format!("{BUSY_HOURS} h busy a day"), "busy", "its plan"].map(|it| format!("{it:>16}"));
+    writeln!(f, "  {:width$}{}", "gateway", titles.concat())?;
+    for Bill { gateway, calm_mb, mb, busy_mb, plan_mb } in bills {
+        let plan = plan_mb.map_or("-".to_owned(), |it| it.to_string());
+        writeln!(f, "  {gateway:width$}{calm_mb:16.0}{mb:16.0}{busy_mb:16.0}{plan:>16}")?;
+    }
+    Ok(())
+}
+
+pub(super) fn write_loads(f: &mut Formatter, busiest: &[Load]) -> fmt::Result {
+    writeln!(f, "\nThe busiest boards, if every reading keeps changing and every row is there:")?;
+    let width = busiest.iter().map(|it| it.site.len()).max().unwrap_or(0).max("site".len());
+    let titles = ["frames in/s", "bytes in/s", "bytes out/s", "gateway B/s", "rows in", "operations", "slice bytes"];
+    writeln!(f, "  {:width$}{}     CPU", "site", titles.map(|it| format!("{it:>13}")).concat())?;
+    for it in busiest {
+        let traffic = [it.frames_in_per_s, it.bytes_in_per_s, it.bytes_out_per_s, it.gateway_bytes_per_s];
+        let figures = traffic.into_iter().chain([it.rows_in, it.operations, it.slice_bytes]);
+        let figures: String = figures.map(|it| format!("{it:13.0}")).collect();
+        writeln!(f, "  {:width$}{figures}{:7.1}%", it.site, 100.0 * it.cpu_share)?;
+    }
+    writeln!(f, "  In megabytes a month, with other controllers and then with gateways:")?;
+    writeln!(f, "  {:width$}{}", "site", ["calm", "busy", "calm", "busy"].map(|it| format!("{it:>13}")).concat())?;
+    for it in busiest {
+        let Month { calm, busy, gateways_calm, gateways_busy } = it.mb_per_month;
+        let figures = [calm, busy, gateways_calm, gateways_busy].map(|it| format!("{it:13.0}"));
+        writeln!(f, "  {:width$}{}", it.site, figures.concat())?;
+    }
+    Ok(())
+}
 
 impl Report {
     /// The trees, for Graphviz. An arrow points from a child to its parent.
@@ -44,26 +87,9 @@ impl Report {
         self.idle.iter().try_for_each(|rule| writeln!(f, "{}  // line {}", rule.text, rule.place()))
     }
 
-    /// With a site, each of its gateways. Otherwise the median, the dearest, and the one whose data plan is fullest.
     fn write_bills(&self, f: &mut Formatter) -> fmt::Result {
-        let mut bills = Vec::from_iter(&self.gateways);
-        if self.site.is_none() && !bills.is_empty() {
-            bills.sort_by(|a, b| a.mb.total_cmp(&b.mb));
-            let planned = bills.iter().copied().filter_map(|bill| Some((bill.share_of_plan()?, bill)));
-            let fullest = planned.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, bill)| bill);
-            bills = [bills[bills.len() / 2], bills[bills.len() - 1]].into_iter().chain(fullest).collect();
-            bills.dedup_by_key(|bill| &bill.gateway);
-        }
-        let Some(width) = bills.iter().map(|it| it.gateway.len().max("gateway".len())).max() else { return Ok(()) };
-        let which = if self.site.is_none() { "the median gateway and the dearest" } else { "each gateway" };
-        writeln!(f, "\nMegabytes a month on its own link, for {which}:")?;
-        let titles = ["calm", &format!("{BUSY_HOURS} h busy a day"), "busy", "its plan"].map(|it| format!("{it:>16}"));
-        writeln!(f, "  {:width$}{}", "gateway", titles.concat())?;
-        for Bill { gateway, calm_mb, mb, busy_mb, plan_mb } in bills {
-            let plan = plan_mb.map_or("-".to_owned(), |it| it.to_string());
-            writeln!(f, "  {gateway:width$}{calm_mb:16.0}{mb:16.0}{busy_mb:16.0}{plan:>16}")?;
-        }
-        if self.watched_scopes > 0 {
+        write_bills(f, &self.gateways, self.site.is_some())?;
+        if self.watched_scopes > 0 && !self.gateways.is_empty() {
             let scopes = counted(self.watched_scopes, "scope");
             writeln!(f, "  The lease saves nothing in {scopes}, where a timer depends on another gateway's readings.")?;
         }
@@ -71,24 +97,7 @@ impl Report {
     }
 
     fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "\nThe busiest boards, if every reading keeps changing and every row is there:")?;
-        let width = self.busiest.iter().map(|it| it.site.len()).max().unwrap_or(0).max("site".len());
-        let titles =
-            ["frames in/s", "bytes in/s", "bytes out/s", "gateway B/s", "rows in", "operations", "slice bytes"];
-        writeln!(f, "  {:width$}{}     CPU", "site", titles.map(|it| format!("{it:>13}")).concat())?;
-        for it in &self.busiest {
-            let traffic = [it.frames_in_per_s, it.bytes_in_per_s, it.bytes_out_per_s, it.gateway_bytes_per_s];
-            let figures = traffic.into_iter().chain([it.rows_in, it.operations, it.slice_bytes]);
-            let figures: String = figures.map(|it| format!("{it:13.0}")).collect();
-            writeln!(f, "  {:width$}{figures}{:7.1}%", it.site, 100.0 * it.cpu_share)?;
-        }
-        writeln!(f, "  In megabytes a month, with other controllers and then with gateways:")?;
-        writeln!(f, "  {:width$}{}", "site", ["calm", "busy", "calm", "busy"].map(|it| format!("{it:>13}")).concat())?;
-        for it in &self.busiest {
-            let Month { calm, busy, gateways_calm, gateways_busy } = it.mb_per_month;
-            let figures = [calm, busy, gateways_calm, gateways_busy].map(|it| format!("{it:13.0}"));
-            writeln!(f, "  {:width$}{}", it.site, figures.concat())?;
-        }
+        write_loads(f, &self.busiest)?;
         if let Some(bytes) = self.median_pole_bytes_per_s {
             writeln!(f, "  The median pole: {bytes:.0} bytes a second, in and out.")?;
         }
