@@ -11,7 +11,6 @@ These still ask less than they did.
 | change | what it lets through | what would make it as strict |
 | --- | --- | --- |
 | The half of `explain_foretells_the_busiest_boards_bytes…` with `local` gateways has become a known issue. | 1.7 times on the mean, where one draw had to be within 1.5. [The cause is known](bugs/explain-leaves-out-the-proofs-of-order.md). | Count the proofs in the cost model. |
-| A lifted stop can come back after 64 later ones, until a leader hears of it. | Any node used to end it after a hundred. It now has a known issue. | End it with no leader. |
 
 These were weaker, and have been mended. The reader read each mend.
 
@@ -90,7 +89,7 @@ These came with the cures of the last wrong values.
 | `phantom` goes by what a plan computes. The compiler's wiring takes no latch's value below a silent site. | So does the gateway. Neither changes anything for a program with no such latch. |
 | Three columns of a schedule's test need `--ignore`. | [They are not understood](ignored-columns.md#a-column-must-be-understood), so they are refused without it. |
 | `stale` allows a start with an old disk its own program's `stop` value, once a stop has been given. | Seed 79930026. It is a new excuse, for one value of one write, and a doctored record shows both limits. |
-| Four more corrections of the judges, for runs with several programs. | [Five seeds](bugs/six-seeds-of-the-fourth-round.md) showed them. None has a doctored record. |
+| Four more corrections of the judges, for runs with several programs. | [Five seeds](bugs/six-seeds-of-the-fourth-round.md) showed them. A second reader (a model) added a doctored record for each, and for the resumed lease, in `sim/teams_doctored.rs`. One excuse is wider than it need be: a device that left the grid before a stop may have its value for good. |
 | The search lets keepers refuse a deploy that declares an output `hold` after a stop. | Its stops now hold those outputs. Before, they tested none. |
 
 ## The 21 rows of wrong or missed values
@@ -170,3 +169,14 @@ Their author wrote these rows.
 | `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` had become a known issue, and is a plain test again. | It has the 120 draws and the assertion of `1dd232bf`. |
 | `gateways_that_go_dark_together_under_a_hub_cost_the_others_no_failsafe` is a plain test for the first time. | It allows no bystander's fail-safe in 40 draws. The known issue allowed 20 in each. |
 | `Issue::is_on_average` and two long tests play their draws side by side. | The draws and the bounds are the same, and so are the draws that count. |
+
+## Read by a second reader later
+
+A model that wrote none of these read them.
+
+| change | is it as strict? |
+| --- | --- |
+| The answers of the thief in `sunspec/thief.rs` name the plan that they answer. | Stricter. A frame that names none is ignored, so the lie had no effect to undo. |
+| The plant's test of time in fail-safe counts the time before the first write. | Yes. The figure's meaning has changed, and it must still be exact to 10 ms. |
+
+`a_stop_cannot_come_back_after_a_hundred_later_stops` is a plain test again. Eight planted bugs no longer applied, and are written for today's code. `frames-of-any-plan` now takes an answer's outer frame under every plan, since plans share one edge.

@@ -144,6 +144,8 @@ Mostly in `controller`, `gateway` and `keeper`.
 - [A stream of saves kept twenty plans at work](saves-keep-twenty-plans-at-work.md)
 - [A schedule after a fact lapses healthy leases](schedule-after-a-fact-lapses-healthy-leases.md)
 - [The first delay of a deploy multiplied its traffic](the-first-delay-of-a-deploy-multiplied-its-traffic.md)
+- [Under a long lease, a fault kept a new plan from answering by its deadline](a-long-lease-hid-a-fault-from-a-change-of-plan.md)
+- [One program took the readings that a gateway had sent for another](one-program-took-anothers-readings.md)
 
 ## Starts, permits, moves and fail-safes
 
@@ -668,6 +670,7 @@ Mostly in `inspect`.
 - [After a lift, `watch` showed 0 for a dropped limit that was at its fail-safe](watch-was-wrong-after-a-lift.md)
 - [`why` asked a gateway through a host that could not reach it](why-asked-through-a-host-that-could-not-reach.md)
 - [A `hold` command that was withheld was reported as the one before](withheld-hold-command-reported-as-the-old-one.md)
+- [`why` gave a slow meter's reading as young](why-gave-a-held-readings-date.md)
 
 ## History, reports and alarms
 

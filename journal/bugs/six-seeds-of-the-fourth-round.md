@@ -15,7 +15,8 @@ Three still failed when they were looked into, and the others had been redrawn.
 | 90000296 | `stale`: a lapse went to the declared fail-safe, within a millisecond of a timer's end and of the plan that dropped the output. | It passes. A dropped output's fail-safe is the declared one, so the device had the value that was due a millisecond later. | None. |
 
 Three seeds of the later search show a needless fail-safe at a device that had just been added, and are not traced: 200950006,
-201962002 and 300952004.
+201962002 and 300952004. The first and the last have since been redrawn. In 201962002 a new inverter waits for readings from after its gateway's permit, as a device that has moved must,
+and the feeder's meters report every 3 s. So it has its fail-safe for 0.8 s first. A gateway cannot tell that no other has ever driven the device, and that is left as it is.
 
 ## A reserve that waited half a second
 
