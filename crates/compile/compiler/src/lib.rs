@@ -35,6 +35,7 @@ mod lower;
 mod naming;
 mod place;
 mod planner;
+mod polling;
 mod ranks;
 mod residual;
 mod running;
@@ -262,6 +263,7 @@ impl Passes<'_> {
     ) -> Result<Vec<PlannedScope>, Diagnostics> {
         let Passes { whole, site_list, options, fan_in, .. } = *self;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
+        polling::check(&skeleton, &failsafes, grid)?;
         let mut ground = Ground::new(skeleton)?;
         blindness::tie(&mut ground);
         let gateways = Gateways::of_piece(whole, grid);

@@ -27,7 +27,8 @@ pub use bounding::OwnBounds;
 pub use diagnostic::words::{closest, counted, length_of_time};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
 pub use grid::{
-    Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sheet, Splice, conventions,
+    Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sep2Row, Sheet, Splice,
+    conventions,
 };
 pub use linking::{Declared, Programs};
 pub use poletop_number::{Bounds, Fault, Number};

@@ -11,7 +11,7 @@ use crate::identity::digest;
 use crate::{Output, Period, Refused, Setpoint, Terms, Time, Values};
 
 /// A day in steps of five minutes.
-const MOST_PERIODS: usize = 288;
+pub const MOST_PERIODS: usize = 288;
 /// Of those that have been withdrawn and have yet to end. A client that responds to controls has one or two.
 const MOST_WITHDRAWN: usize = MOST_PERIODS + 12;
 /// Of those that are off the list, and are remembered for the sake of a late response.
@@ -28,6 +28,10 @@ pub(crate) struct Controls {
     past: Vec<Control>,
     /// Clients order controls by the second of their creation, so no two that overlap may share one.
     last_created: Time,
+    /// When the device last asked for them.
+    pub(crate) polled: Option<Time>,
+    /// Its setpoints are not all known yet, and what it has from an earlier server is better than a part of them.
+    pub(crate) is_withheld: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,6 +77,10 @@ fn overlap(one: &Period, other: &Period) -> bool {
 }
 
 impl Controls {
+    pub(crate) fn withheld() -> Controls {
+        Controls { is_withheld: true, ..Controls::default() }
+    }
+
     pub(crate) fn write(&mut self, output: Output, setpoint: Setpoint) -> Result<(), Refused> {
         let held = self.setpoints.entry(output).or_insert(setpoint);
         if setpoint.version < held.version {

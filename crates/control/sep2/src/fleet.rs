@@ -17,12 +17,14 @@ const MOST_MIRRORS: usize = 8;
 /// All of the server's state, with no I/O and no clock.
 ///
 /// A client takes an empty list to mean that its controls are cancelled, and an empty default control to mean no limit. So
-/// write a device's setpoints before letting go of the lock under which it was put.
+/// [expect](Fleet::expect) a device first, or write its setpoints before letting go of the lock under which it was put.
 #[derive(Debug, Default)]
 pub struct Fleet {
     pub(crate) settings: Settings,
     pub(crate) clients: HashMap<Lfdi, Client>,
     pub(crate) devices: HashMap<Lfdi, Served>,
+    /// Of the devices that are expected, and have not registered.
+    unregistered: HashMap<Lfdi, Controls>,
     /// The point that each meter's mRID belongs to. The standard makes them unique across all clients.
     meters: HashMap<u128, (Lfdi, Hex)>,
 }
@@ -106,7 +108,8 @@ impl Fleet {
             let old = std::mem::replace(&mut served.device, device);
             remove_sorted(&mut self.client(owner).devices, &(Reverse(old.registered), lfdi));
         } else {
-            let controls = self.take(lfdi).map(|served| served.controls).unwrap_or_default();
+            let controls = self.take(lfdi).map(|served| served.controls);
+            let controls = controls.or_else(|| self.unregistered.remove(&lfdi)).unwrap_or_default();
             let served = Served { device, controls, forms: BTreeMap::new(), log: VecDeque::new(), mirrors: Vec::new() };
             self.devices.insert(lfdi, served);
         }
@@ -117,6 +120,29 @@ impl Fleet {
     /// A control that the device has read runs to its end.
     pub fn remove(&mut self, device: Lfdi) {
         self.take(device);
+        self.unregistered.remove(&device);
+    }
+
+    /// From now on the device can be written, though no client sees it until it is put. One that was put is hidden again, and keeps its
+    /// setpoints. The controls of a new one are withheld until [`Fleet::publish`].
+    pub fn expect(&mut self, device: Lfdi) {
+        let known = self.take(device).map(|served| served.controls);
+        self.unregistered.entry(device).or_insert_with(|| known.unwrap_or_else(Controls::withheld));
+    }
+
+    /// All of its setpoints have been written, so the device may read its controls.
+    pub fn publish(&mut self, device: Lfdi) -> Result<(), Refused> {
+        self.controls(device).map(|controls| controls.is_withheld = false)
+    }
+
+    /// When the device last read its controls.
+    pub fn last_poll(&self, device: Lfdi) -> Option<Time> {
+        self.devices.get(&device)?.controls.polled
+    }
+
+    fn controls(&mut self, device: Lfdi) -> Result<&mut Controls, Refused> {
+        let registered = self.devices.get_mut(&device).map(|served| &mut served.controls);
+        registered.or_else(|| self.unregistered.get_mut(&device)).ok_or(Refused::NoDevice(device))
     }
 
     pub fn device(&self, device: Lfdi) -> Option<&Device> {
@@ -125,12 +151,12 @@ impl Fleet {
 
     /// Sets, renews or withdraws an output's value. The device learns of it at its next poll.
     pub fn write(&mut self, device: Lfdi, output: Output, setpoint: Setpoint) -> Result<(), Refused> {
-        self.devices.get_mut(&device).ok_or(Refused::NoDevice(device))?.controls.write(output, setpoint)
+        self.controls(device)?.write(output, setpoint)
     }
 
     /// Replaces the device's schedule. A period that is unchanged keeps its control.
     pub fn schedule(&mut self, device: Lfdi, periods: Vec<Period>) -> Result<(), Refused> {
-        self.devices.get_mut(&device).ok_or(Refused::NoDevice(device))?.controls.set_schedule(periods)
+        self.controls(device)?.set_schedule(periods)
     }
 
     fn check(&self, device: &Device) -> Result<(), Refused> {

@@ -17,6 +17,11 @@ pub trait Utility: Send + Sync + 'static {
     /// and the client may then ask again.
     fn save(&self, enrolment: Enrolment) -> impl Future<Output = Result<(), Unsaved>> + Send;
 
+    /// While it is not, every request is refused, and may be tried again.
+    fn is_in_service(&self) -> bool {
+        true
+    }
+
     /// Takes what a device has said. It must not block.
     fn report(&self, device: Lfdi, report: Report);
 }

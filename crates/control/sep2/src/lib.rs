@@ -1,8 +1,8 @@
-//! The protocol side of an IEEE 2030.5 utility server, with the CSIP-AUS 1.2 extensions. No poletop command runs it yet.
+//! The protocol side of an IEEE 2030.5 utility server, with the CSIP-AUS 1.2 extensions.
 //!
 //! It decides nothing and stores nothing. Its owner tells the [`Fleet`] which clients and devices exist and gives each
-//! output a leased [`Setpoint`], and what clients send goes to the owner's [`Utility`]. `examples/stand_in.rs` is the
-//! smallest such owner, and `journal/sep2-server.md` has the reasons.
+//! output a leased [`Setpoint`], and what clients send goes to the owner's [`Utility`]. The crate `poletop-utility` is that
+//! owner, and `journal/sep2-server.md` has the reasons.
 //!
 //! A request passes through `server` (connections and HTTP, over `tls`), `request` (its path and body, by way of `xml`,
 //! `forms` and `mirror`) and `answer` (who may ask, and what changes). `tree` writes what is read. Only `server` does I/O.
@@ -23,6 +23,7 @@ pub mod tls;
 mod tree;
 mod xml;
 
+pub use controls::MOST_PERIODS;
 pub use fleet::Fleet;
 pub use identity::Lfdi;
 pub use interface::*;

@@ -48,6 +48,11 @@ impl Clock {
         (self.origin + steady).as_secs() as Time
     }
 
+    /// Since 1970, and not rounded.
+    pub fn exact(&self) -> Duration {
+        self.origin + (self.steady)()
+    }
+
     pub fn now(&self) -> Time {
         self.at((self.steady)())
     }
@@ -81,6 +86,10 @@ fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 impl Server {
     pub fn new(clock: Clock) -> Server {
         Server { fleet: Arc::default(), clock }
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.clock
     }
 
     /// Every request waits while this is held.
@@ -214,6 +223,9 @@ impl<U: Utility> Connection<U> {
         let outcome = {
             // The clock is read under the lock, so that the fleet never sees time go back.
             let mut fleet = server.fleet();
+            if !utility.is_in_service() {
+                return Err(Refusal::Unavailable);
+            }
             fleet.answer(client, request, server.clock.now())?
         };
         match outcome {

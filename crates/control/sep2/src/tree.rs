@@ -39,10 +39,15 @@ impl Fleet {
             Path::Of(device, part) => {
                 let served = self.owned(client, device)?;
                 // A program says how many controls it has, and a client may read no further if that is none.
-                if matches!(
+                let is_a_poll = matches!(
                     part,
                     Part::Programs | Part::Program | Part::Controls | Part::ActiveControls | Part::Control(_)
-                ) {
+                );
+                if served.controls.is_withheld && (is_a_poll || part == Part::DefaultControl) {
+                    return Err(Refusal::Unavailable);
+                }
+                if is_a_poll {
+                    served.controls.polled = Some(now);
                     served.controls.poll(now, &served.device.terms);
                 }
                 Tree { served, settings, now }.part(w, part, page)?;

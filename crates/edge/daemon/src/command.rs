@@ -28,10 +28,10 @@ pub struct Gateway {
 }
 
 #[derive(clap::Args)]
-struct Flags {
+pub struct Flags {
     /// Only check the configuration and the credentials
     #[arg(long)]
-    check: bool,
+    pub check: bool,
     /// Stop when standard input closes, as a pipe from the parent does when it dies
     #[arg(long)]
     exit_with_parent: bool,
@@ -113,7 +113,7 @@ pub fn name_in(config_file: &Path) -> Option<String> {
 
 impl Flags {
     /// A log that nobody reads must not stop control: lines beyond the limit are dropped.
-    fn start_log(&self) -> tracing_appender::non_blocking::WorkerGuard {
+    pub fn start_log(&self) -> tracing_appender::non_blocking::WorkerGuard {
         let (writer, guard) = tracing_appender::non_blocking::NonBlockingBuilder::default()
             .buffered_lines_limit(256)
             .finish(std::io::stderr());
@@ -123,7 +123,7 @@ impl Flags {
         guard
     }
 
-    fn stop_when_told(&self, stop: impl Fn() + Clone + Send + 'static) -> Result<()> {
+    pub fn stop_when_told(&self, stop: impl Fn() + Clone + Send + 'static) -> Result<()> {
         ctrlc::set_handler(stop.clone())?;
         if self.exit_with_parent {
             std::thread::Builder::new().name("parent".into()).spawn(move || {

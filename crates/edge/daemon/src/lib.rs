@@ -23,12 +23,14 @@ mod traces;
 pub mod transport;
 mod watchdog;
 
+pub use clock::now;
 pub use config::Config;
 pub use node::Node;
 pub use poletop_plan::Address;
 pub use socket::{Stopper, Traffic};
 pub use totals::Totals;
 pub use traces::TraceFile;
+pub use watchdog::Watchdog;
 
 /// As in `0.1.0+1a2b3c4d`. Only a release that was built from git has the commit.
 pub const BUILD: &str = env!("POLETOP_BUILD");

@@ -62,6 +62,7 @@ pub use socket::Address as SocketAddress;
 pub use socket::read_for_fuzzing;
 pub use sunspec::probe;
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
+pub use witness::Witness;
 
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
 const MOST_WAITING_POLLS: usize = 4_096;

@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use poletop_plan::permit::Permit;
-use poletop_plan::schedule::{Booklet, Edition, Mark, ScheduleTalk, SealedBooklet};
-use poletop_plan::{KeyId, NodeId};
+use poletop_plan::schedule::{Booklet, Edition, Mark, Row, ScheduleTalk, SealedBooklet};
+use poletop_plan::{DeviceName, KeyId, NodeId};
 use poletop_protocol::Message;
 use poletop_protocol::timing::PATIENCE;
 
@@ -132,6 +132,11 @@ impl Fetching {
 }
 
 impl Gateway {
+    /// The rows in force, for equipment that is told of them ahead. The number changes whenever they do.
+    pub fn timetables(&self) -> (u64, impl Iterator<Item = (&DeviceName, &[Row])>) {
+        (self.booklet.held.digest, self.devices.timetables.all())
+    }
+
     /// It is not checked again, or a certificate that has expired would end its rows.
     pub(crate) fn open_the_saved_booklet(&mut self) {
         let Some(Rows { edition, booklet, provenance }) = self.saved_rows() else { return };

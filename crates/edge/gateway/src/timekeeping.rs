@@ -49,6 +49,17 @@ impl Gateway {
         }
     }
 
+    /// For a driver that must know whether the gateway is still in touch.
+    pub fn ping_hosts(&mut self, now: Instant) {
+        self.set_time(now);
+        self.hosts.ids().for_each(|host| self.out.links.send(host, Message::Ping));
+    }
+
+    /// For each host: when it was last heard, and when it last refused the gateway's session.
+    pub fn hosts_heard(&self) -> impl Iterator<Item = [Option<Instant>; 2]> {
+        self.hosts.ids().map(|host| [self.out.links.heard(host), self.out.links.refused(host)])
+    }
+
     /// While the host that serves is on this board, pings one on another each [`RETRY`], or all if that does not reply.
     pub(crate) fn compare_clocks(&mut self) {
         if !self.served_by().is_some_and(|host| self.is_on_this_board(host)) {

@@ -152,6 +152,11 @@ impl Timetables {
         self.all.iter_mut().filter_map(take).collect()
     }
 
+    /// Each timetable of a device that the booklet speaks for.
+    pub fn all(&self) -> impl Iterator<Item = (&DeviceName, &[Row])> {
+        self.all.iter().filter(|(key, _)| self.listed.contains(&key.0)).map(|(key, it)| (&key.0, &it.rows[..]))
+    }
+
     pub fn read(&self, input: &Input) -> Option<Values> {
         self.all.get(&key(input))?.present.as_ref()?.values_of(&input.columns)
     }

@@ -56,6 +56,11 @@ impl Init {
             println!("  gateways          {}, in {}", deployment.gateways.len(), out.gateways().display());
             println!("  start each with   poletop gateway {}", out.gateway_config(first).display());
         }
+        if !deployment.sep2_gateways.is_empty() {
+            let gateways = poletop_language::counted(deployment.sep2_gateways.len(), "gateway");
+            println!("  IEEE 2030.5       a server with {gateways}, in {}", out.sep2().display());
+            println!("  start it with     poletop sep2 {}", out.sep2_config().display());
+        }
         println!("  grid to deploy    {}", out.grid().display());
         println!("  operate with      export POLETOP_PROFILE={}", out.profile(Access::Administer).display());
         println!("  keep off boards   {}", out.authority_key().display());

@@ -43,6 +43,7 @@ mod rotate;
 mod run;
 mod scada;
 mod schedule;
+mod sep2;
 mod shadow;
 mod sim;
 mod sites;
@@ -173,6 +174,8 @@ commands! {
         Gateway(gateway::Gateway),
         /// Give the gateways of this machine their meters' readings, from an MQTT broker
         Mqtt(mqtt::Mqtt),
+        /// Run the IEEE 2030.5 server, with the gateways of the inverters that poll it
+        Sep2(sep2::Sep2),
         /// Say what a SunSpec device is, how quickly it measures and answers, and whether it can keep the promises
         Probe(probe::Probe),
         /// Keep the history and the alarms, on a machine that is not a controller

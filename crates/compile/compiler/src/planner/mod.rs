@@ -24,7 +24,7 @@ mod sites;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Gateways, Grid, Program, ProgramName, Programs};
+use poletop_language::{Diagnostics, Gateways, Grid, Program, ProgramName, Programs, Sep2Row};
 
 use self::follower::Follower;
 pub(crate) use self::links::LinkColumns;
@@ -130,6 +130,7 @@ impl Planner {
 
     /// See [`sites::follow`].
     fn site_list(&self, grid: &Grid) -> Result<(Arc<SiteList>, Option<BTreeSet<usize>>), Diagnostics> {
+        Sep2Row::check(self.last.as_ref().map(|last| &last.grid), grid)?;
         let Some(last) = &self.last else {
             Gateways::check_names(grid)?;
             return Ok((Arc::new(SiteList::read(grid)?), None));

@@ -5,7 +5,7 @@
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use poletop_language::{Gateways, Grid, Home, Kind, Program, Relation, RelationId, Sheet, Type};
+use poletop_language::{Gateways, Grid, Home, Kind, Program, Relation, RelationId, Sep2Row, Sheet, Type};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use slab::Slab;
@@ -83,11 +83,13 @@ pub fn sheet_of<'a>(relation: &Relation, grid: &'a Grid) -> Option<&'a Sheet> {
     (relation.kind == Kind::Table || sheet.row_count() > 0).then_some(sheet)
 }
 
-/// The columns that a plan depends on: the relation's, and those that decide a device's gateway.
+/// The columns that a plan depends on: the relation's, those that decide a device's gateway, and those by which it polls.
 pub fn header<'a>(relation: &'a Relation, sheet: &Sheet) -> Vec<&'a str> {
     let own = || relation.columns.iter().map(|column| column.name.as_str());
     let is_spare = |name: &&str| sheet.column(name).is_some_and(|at| own().all(|it| sheet.column(it) != Some(at)));
-    own().chain(Gateways::COLUMNS.into_iter().filter(|_| relation.kind == Kind::Table).filter(is_spare)).collect()
+    let others =
+        Gateways::COLUMNS.into_iter().chain(Sep2Row::COLUMNS.into_iter().filter(|_| Sep2Row::may_be_in(sheet)));
+    own().chain(others.filter(|_| relation.kind == Kind::Table).filter(is_spare)).collect()
 }
 
 impl Rows {

@@ -18,6 +18,7 @@ mod model;
 pub(crate) mod names;
 mod qualifiers;
 mod readings;
+mod sep2;
 mod sheet;
 mod spaces;
 mod text;
@@ -26,6 +27,7 @@ pub use attachment::Attachment;
 pub use gateways::{GatewayChange, Gateways};
 pub use model::Model;
 pub use readings::Readings;
+pub use sep2::Sep2Row;
 pub use sheet::Sheet;
 pub use text::{CsvText, Splice};
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use rustc_hash::FxHashMap;
 
 use super::spaces::has_spaces;
-use super::{Grid, Sheet};
+use super::{Grid, Sep2Row, Sheet};
 use crate::diagnostic::words::closest;
 use crate::{Diagnostic, Diagnostics, Program};
 
@@ -73,6 +73,7 @@ impl Grid {
     pub fn warn_of_misnamed_columns(&self, program: Option<&Program>, warnings: &mut Diagnostics) {
         for (table, sheet) in self.sheets.iter().filter(|(_, sheet)| sheet.column("id").is_some()) {
             let optional = if table == "controller" { OF_CONTROLLERS } else { OF_DEVICES };
+            let optional = [optional, if Sep2Row::may_be_in(sheet) { &Sep2Row::COLUMNS } else { &[] }].concat();
             let declared = program.and_then(|it| Some(&it.relations[it.relation_named(table)?].columns));
             let declared = declared.into_iter().flatten().map(|column| column.name.as_str());
             let read = Vec::from_iter(optional.iter().copied().chain(declared).filter_map(|name| sheet.column(name)));

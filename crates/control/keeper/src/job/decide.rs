@@ -8,7 +8,7 @@ use poletop_plan::write::Delivery;
 use poletop_plan::{Contact, KeyGeneration, ProgramName, Revision, SignedRevocation};
 
 use crate::change::Terms;
-use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, puts, spelt, stack_of};
+use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, open_for, puts, spelt, stack_of};
 use crate::ledger::{Content, Edit, Fact, GridModel, NewTexts, listed};
 use crate::overrides::Outline;
 use crate::target::Target;
@@ -96,7 +96,7 @@ impl Judge<'_> {
                 refuse("an override or a lift changes no program, so it has no preview")
             }
             Change::Put { relation, row, for_s, based_on } => {
-                let (program, model) = content.open()?;
+                let (program, model) = open_for(content, &relation)?;
                 let row = model.trim_row(&program, &relation, row);
                 model.check_put(&program, &relation, &row)?;
                 if let Some((base, fact)) = based_on.zip(declared_facts(&program).find(|it| it.name == relation)) {
@@ -114,7 +114,7 @@ impl Judge<'_> {
             }
             Change::PutFile { relation, name, text, for_s } => {
                 let file = Sheet::parse(name, text)?;
-                let (program, model) = content.open()?;
+                let (program, model) = open_for(content, &relation)?;
                 let file = model.trim_file(&program, &relation, file)?;
                 Ok(self.put(&program, &relation, model.rows_to_put(&program, &relation, &file)?, for_s, &author))
             }
@@ -194,7 +194,7 @@ impl Judge<'_> {
         all: bool,
         operator: String,
     ) -> Result<Edit, Diagnostics> {
-        let (program, model) = self.content.open()?;
+        let (program, model) = open_for(self.content, &relation)?;
         let declared = declared_facts(&program).find(|fact| fact.name == relation);
         // A row that was put under an earlier program can still be taken back.
         let key = match (declared, self.content.facts.near(&relation, row).into_iter().rfind(|it| it.is_named_by(row)))

@@ -8,14 +8,14 @@
 //! the rows that are left, the newest of each key of the program in force counts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, NamedRow, Number, Program, Relation, Sheet, Type};
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
-use super::Facts;
+use super::{Content, Facts};
 use crate::change::spell;
 
 /// A row that an operator has put or deleted.
@@ -91,6 +91,22 @@ impl<'a, T: Copy> Keys<'a, T> {
         let cells = |columns: &Vec<&String>| columns.iter().map(cell).collect::<Option<NamedRow>>();
         self.0.iter().find_map(|(columns, keys)| keys.get(&cells(columns)?).copied())
     }
+}
+
+/// Declares what an IEEE 2030.5 server saves. No program need declare these facts, so they outlast any deploy and cost no compile.
+pub static BUILT_IN: LazyLock<Program> = LazyLock::new(|| {
+    let text = "
+        fact sep2_server(; term: number, disk: text, boot: text) everywhere.
+        fact sep2_registered(lfdi: text; unix_s: number, category: number) everywhere.
+        fact sep2_nmi(lfdi: text; nmi: text) everywhere.";
+    poletop_language::check("poletop", text).expect("it is sound")
+});
+
+/// What a change to this fact is checked against.
+pub fn open_for(content: &Content, fact: &str) -> Result<(Program, Grid), Diagnostics> {
+    let (in_force, declares) = (content.open()?, |program| declared_facts(program).any(|it| it.name == fact));
+    let is_built_in = declares(&BUILT_IN) && !declares(&in_force.0);
+    Ok(if is_built_in { (BUILT_IN.clone(), Grid::default()) } else { in_force })
 }
 
 pub fn declared_facts(program: &Program) -> impl Iterator<Item = &Relation> {

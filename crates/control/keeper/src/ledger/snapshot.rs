@@ -319,8 +319,9 @@ impl Snapshot {
         for name in
             self.content.facts.relations().filter(|&name| facts::declared_facts(&program).all(|it| it.name != *name))
         {
-            let waiting = facts::puts(None, &self.content.facts.of(name)).into_iter();
-            rows.extend(waiting.map(|stack| self.describe(name, stack, false)));
+            let built_in = facts::declared_facts(&facts::BUILT_IN).find(|it| it.name == *name);
+            let undeclared = facts::puts(built_in, &self.content.facts.of(name)).into_iter();
+            rows.extend(undeclared.map(|stack| self.describe(name, stack, built_in.is_some())));
         }
         rows.sort();
         rows

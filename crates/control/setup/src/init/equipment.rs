@@ -80,7 +80,7 @@ impl Listed {
 
 /// For a row that can have no gateway.
 pub fn refuse_any(row: Row, why: &str) -> Result<(), Diagnostics> {
-    let filled = ["sunspec", "modbus"].into_iter().find(|column| cell(row, column).is_some());
+    let filled = ["sunspec", "modbus", "sep2"].into_iter().find(|column| cell(row, column).is_some());
     filled.map_or(Ok(()), |column| Err(at(row, column, why.to_owned())))
 }
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use poletop_edge::gateway::EquipmentConfig;
-use poletop_language::{Gateways, Grid, Sheet};
+use poletop_language::{Diagnostics, Gateways, Grid, Sep2Row, Sheet};
 
 use super::equipment::{self, Listed};
 use crate::{Member, Membership};
@@ -20,13 +20,15 @@ pub struct GatewayPlan {
     pub contacts: Vec<String>,
     /// Its buses that name a SunSpec device and no `nominal_v`, as `bus/b3`. They will report no voltage.
     pub without_nominal_v: Vec<String>,
+    /// Whether its devices are reached by IEEE 2030.5, so that the server runs it.
+    pub is_of_the_server: bool,
     pub(super) sunspec: Vec<EquipmentConfig>,
     pub(super) modbus: Vec<EquipmentConfig>,
 }
 
 impl GatewayPlan {
     pub(super) fn needs_socket(&self) -> bool {
-        self.sunspec.is_empty() && self.modbus.is_empty()
+        self.sunspec.is_empty() && self.modbus.is_empty() && !self.is_of_the_server
     }
 }
 
@@ -52,6 +54,8 @@ pub fn plan_gateways(grid: &Grid, membership: &Membership) -> Result<Vec<Gateway
     let contacts: HashMap<_, _> = membership.members.iter().map(|home| (&home.name, contacts(home))).collect();
 
     let mut gateways = BTreeMap::<String, (Vec<String>, Listed)>::new();
+    let polled = Sep2Row::all(grid).map_err(Diagnostics::from)?;
+    let polled = HashMap::<_, _>::from_iter(polled.into_iter().map(|((table, id), _)| (names.name(table, id), id)));
     let mut places = equipment::Places::default();
     for (id, row) in rows(grid) {
         let Some(home) = homes.of(row, LONGEST_CHAIN) else {
@@ -70,7 +74,15 @@ pub fn plan_gateways(grid: &Grid, membership: &Membership) -> Result<Vec<Gateway
     let plan = |(name, (contacts, listed)): (String, (_, Listed))| {
         let without_nominal_v = listed.without_nominal_v();
         let (sunspec, modbus) = listed.finish()?;
-        Ok(GatewayPlan { name, contacts, without_nominal_v, sunspec, modbus })
+        if let Some((polled, other)) = polled.get(&name).zip(sunspec.iter().chain(&modbus).next()) {
+            bail!(
+                "the gateway {name} has both `{polled}`, which polls by IEEE 2030.5, and `{}`, which it must reach itself. \
+                 Give each row that has a `sep2` a `gateway` that only such rows have, such as one for each feeder",
+                other.device
+            );
+        }
+        let is_of_the_server = polled.contains_key(&name);
+        Ok(GatewayPlan { name, contacts, without_nominal_v, is_of_the_server, sunspec, modbus })
     };
     gateways.into_iter().map(plan).collect()
 }

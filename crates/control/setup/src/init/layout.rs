@@ -49,6 +49,9 @@ impl Layout {
     }
 
     pub fn operator(&self, name: &str) -> PathBuf {
+        if name == super::sep2::OPERATOR {
+            return self.sep2().join("profile.toml");
+        }
         self.0.join(OPERATORS).join(file_name(name) + ".toml")
     }
 
@@ -58,7 +61,8 @@ impl Layout {
         if !folder.exists() {
             return Ok(Vec::new());
         }
-        std::fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+        let of_the_server = Some(self.operator(super::sep2::OPERATOR)).filter(|path| path.exists());
+        std::fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).chain(of_the_server.map(Ok)).collect()
     }
 
     /// Holds a folder for each gateway.
@@ -66,11 +70,25 @@ impl Layout {
         self.0.join("gateways")
     }
 
-    /// All that goes on one gateway. That of `bus/b7` is `gateways/bus/b7`.
+    /// All that goes on the IEEE 2030.5 server, its gateways included.
+    pub fn sep2(&self) -> PathBuf {
+        self.0.join("sep2")
+    }
+
+    pub fn sep2_config(&self) -> PathBuf {
+        self.sep2().join("sep2.toml")
+    }
+
+    /// All that goes on one gateway. That of `bus/b7` is `gateways/bus/b7`, unless the IEEE 2030.5 server has it.
     pub fn gateway(&self, name: &str) -> PathBuf {
+        Some(self.gateway_at(name, true)).filter(|it| it.exists()).unwrap_or_else(|| self.gateway_at(name, false))
+    }
+
+    pub(super) fn gateway_at(&self, name: &str, is_of_the_server: bool) -> PathBuf {
+        let gateways = if is_of_the_server { self.sep2().join("gateways") } else { self.gateways() };
         match name.split_once('/').filter(|(table, id)| !table.is_empty() && !id.is_empty()) {
-            Some((table, id)) => self.gateways().join(file_name(table)).join(file_name(id)),
-            None => self.gateways().join(file_name(name)),
+            Some((table, id)) => gateways.join(file_name(table)).join(file_name(id)),
+            None => gateways.join(file_name(name)),
         }
     }
 

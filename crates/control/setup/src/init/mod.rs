@@ -9,6 +9,7 @@ mod gateways;
 mod keys;
 mod layout;
 mod manifest;
+mod sep2;
 mod writer;
 
 use std::collections::{HashMap, HashSet};
@@ -51,8 +52,9 @@ pub struct Deployment {
     pub membership: Membership,
     /// How many controllers got a new key.
     pub issued: usize,
-    /// The names of the gateways that have a folder, in order.
+    /// The names of the gateways that have a folder, in order: those that are run by themselves, and the IEEE 2030.5 server's.
     pub gateways: Vec<String>,
+    pub sep2_gateways: Vec<String>,
     /// The buses that name a SunSpec device and no `nominal_v`, as `bus/b3`. They will report no voltage.
     pub without_nominal_v: Vec<String>,
 }
@@ -95,6 +97,7 @@ pub fn init(
     let controllers = controllers.map(|(member, was_there)| writer.controller(member, &membership, !was_there));
     let (mut digests, are_new): (Vec<_>, Vec<bool>) = controllers.collect::<Result<_>>()?;
     let issued = are_new.into_iter().filter(|&is_new| is_new).count();
+    sep2::arrange(out, &gateways)?;
     let departed = writer.departed(before.values(), &gateways)?;
     let written = gateways.par_iter().map(|gateway| writer.gateway(gateway, before.get(&gateway.name), &departed));
     // A moved device's own settings are only in memory between two saves, so no file is saved until all have been read.
@@ -109,8 +112,9 @@ pub fn init(
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
     Manifest::save(&out.manifest(), &digests)?;
     let without_nominal_v = gateways.iter().flat_map(|gateway| &gateway.without_nominal_v).cloned().collect();
-    let gateways = gateways.into_iter().map(|gateway| gateway.name).collect();
-    Ok(Deployment { grid, membership, issued, gateways, without_nominal_v })
+    let [gateways, sep2_gateways] = [false, true]
+        .map(|wanted| gateways.iter().filter(|it| it.is_of_the_server == wanted).map(|it| it.name.clone()).collect());
+    Ok(Deployment { grid, membership, issued, gateways, sep2_gateways, without_nominal_v })
 }
 
 fn check_keepers(named: &[String], membership: &Membership) -> Result<()> {
@@ -138,6 +142,7 @@ fn check_operator_names(options: &Options, membership: &Membership, gateways: &[
 /// A certificate lasts until its name is revoked, so a second one cannot take a role away, or narrow it.
 fn check_operator_roles(options: &Options, out: &Layout) -> Result<()> {
     for new in &options.operators {
+        ensure!(new.name != sep2::OPERATOR, "`{}` is the name of the IEEE 2030.5 server", new.name);
         let Ok(held) = Profile::load(&out.operator(&new.name)) else { continue };
         let Identity { name, role, remit, .. } = held.credentials.identity();
         let is_narrower = new.remit.as_ref().is_some_and(|new| remit.as_ref().is_none_or(|held| !held.is_within(new)));

@@ -14,7 +14,7 @@ use poletop_edge::config::{Config, Peer};
 
 use super::equipment::Departed;
 use super::manifest::{Digest, Manifest, digest};
-use super::{Addresses, Board, Endpoint, GatewayPlan, Layout, Options, equipment, layout};
+use super::{Addresses, Board, Endpoint, GatewayPlan, Layout, Options, equipment, layout, sep2};
 
 pub struct Writer<'a> {
     pub out: &'a Layout,
@@ -147,7 +147,8 @@ impl Writer<'_> {
             }
         }
         let standard = Access::ALL.map(|access| Identity::operator(access.word(), access));
-        for identity in standard.iter().chain(&self.options.operators) {
+        let server = self.out.sep2().exists().then(sep2::operator);
+        for identity in standard.iter().chain(&self.options.operators).chain(&server) {
             let path = self.out.operator(&identity.name);
             let held = Profile::load(&path).ok();
             let certificate = held.as_ref().map(|held| held.credentials.certificate());

@@ -8,14 +8,12 @@ use std::time::Duration;
 use anyhow::Result;
 use mio::Waker;
 use poletop_drivers::{Drivers, Event, Status};
-use poletop_gateway::{Gateway, Instant, Write};
+use poletop_gateway::{Action, Gateway, Write};
 use poletop_plan::DeviceName;
-use poletop_plan::overrides::Allowed;
-use poletop_plan::write::Sending;
 use poletop_protocol::report::{Trouble, TroubleKind};
 
-use super::Config;
 use super::config::folder_of;
+use super::{Config, Driver};
 use crate::clock::{for_drivers, from_drivers};
 
 /// How long a gateway that is stopping waits for its equipment to take the last writes. A slow inverter needs several
@@ -43,7 +41,7 @@ impl Equipment {
     }
 
     /// Applies the file's list of equipment if the file has changed. With a mistake in it, the old list stays.
-    pub fn reload(&mut self) {
+    fn reload(&mut self) {
         let mistake = self.apply_file().err().map(|error| format!("{error:#}"));
         if let Some(mistake) = mistake.as_ref().filter(|_| mistake != self.mistake) {
             tracing::error!("cannot follow the list of equipment: {mistake}");
@@ -62,7 +60,24 @@ impl Equipment {
         Ok(())
     }
 
-    pub fn hand_samples_to(&mut self, gateway: &mut Gateway) {
+    fn hand_status_to(&mut self, gateway: &mut Gateway, name: (DeviceName, Arc<str>), status: &Status) {
+        let (device, output) = &name;
+        match status {
+            Status::Written => gateway.handle_status(device, output, Ok(())),
+            Status::Exceeded => gateway.handle_excess(device, output),
+            failure => gateway.handle_status(device, output, Err(failure.to_string())),
+        }
+        if *status != Status::Written {
+            tracing::warn!("{device} {output}: {status}");
+            self.failing.insert(name);
+        } else if self.failing.remove(&name) {
+            tracing::info!("{device} {output}: written");
+        }
+    }
+}
+
+impl Driver for Equipment {
+    fn hand_samples_to(&mut self, gateway: &mut Gateway) {
         while let Some(event) = self.drivers.poll_event() {
             match event {
                 Event::Samples(samples) => {
@@ -110,81 +125,44 @@ impl Equipment {
         }
     }
 
-    fn hand_status_to(&mut self, gateway: &mut Gateway, name: (DeviceName, Arc<str>), status: &Status) {
-        let (device, output) = &name;
-        match status {
-            Status::Written => gateway.handle_status(device, output, Ok(())),
-            Status::Exceeded => gateway.handle_excess(device, output),
-            failure => gateway.handle_status(device, output, Err(failure.to_string())),
+    fn carry_out(&mut self, action: Action) {
+        let (drivers, theirs) = (&self.drivers, |write: Write| write.map_expiry(for_drivers));
+        match action {
+            Action::Write(write) => drivers.write(theirs(write)),
+            Action::WriteIfVacant(write) => drivers.write_if_vacant(theirs(write)),
+            Action::WriteUnlessHigher(write) => drivers.write_unless_higher(theirs(write)),
+            Action::EndLease { write, may_raise } => drivers.end_lease(theirs(write), may_raise),
+            Action::Bound { device, output, allowed } => drivers.bound(device, output, allowed),
+            Action::Watch { device, output } => drivers.watch(device, output),
+            Action::LeaveAlone { device, output } => drivers.leave_alone(device, output),
+            Action::Renew { device, output, expires } => drivers.renew(&device, &output, for_drivers(expires)),
+            Action::Recorded { device, output, version, sending } => {
+                drivers.note_recorded(device, output, version, sending);
+            }
+            Action::WaitForFailsafes(devices) => drivers.wait_for_failsafes(devices),
+            Action::LetGo(device) => drivers.let_go(device),
+            _ => {}
         }
-        if *status != Status::Written {
-            tracing::warn!("{device} {output}: {status}");
-            self.failing.insert(name);
-        } else if self.failing.remove(&name) {
-            tracing::info!("{device} {output}: written");
+    }
+
+    fn do_chores(&mut self, gateway: &mut Gateway) {
+        self.reload();
+        if gateway.has_made_good_its_last_start() {
+            self.drivers.note_start_is_over();
         }
     }
 
-    pub fn write(&self, write: Write) {
-        self.drivers.write(write.map_expiry(for_drivers));
-    }
-
-    pub fn write_if_vacant(&self, write: Write) {
-        self.drivers.write_if_vacant(write.map_expiry(for_drivers));
-    }
-
-    pub fn write_unless_higher(&self, write: Write) {
-        self.drivers.write_unless_higher(write.map_expiry(for_drivers));
-    }
-
-    pub fn end_lease(&self, write: Write, may_raise: bool) {
-        self.drivers.end_lease(write.map_expiry(for_drivers), may_raise);
-    }
-
-    pub fn bound(&self, device: DeviceName, output: Arc<str>, allowed: Allowed) {
-        self.drivers.bound(device, output, allowed);
-    }
-
-    pub fn watch(&self, device: DeviceName, output: Arc<str>) {
-        self.drivers.watch(device, output);
-    }
-
-    pub fn leave_alone(&mut self, device: DeviceName, output: Arc<str>) {
-        self.drivers.leave_alone(device, output);
-    }
-
-    pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Instant) {
-        self.drivers.renew(device, output, for_drivers(expires));
-    }
-
-    pub fn note_recorded(&self, device: DeviceName, output: Arc<str>, version: u64, sending: Sending) {
-        self.drivers.note_recorded(device, output, version, sending);
-    }
-
-    pub fn let_go(&mut self, device: DeviceName) {
-        self.drivers.let_go(device);
-    }
-
-    pub fn wait_for_failsafes(&self, devices: BTreeSet<DeviceName>) {
-        self.drivers.wait_for_failsafes(devices);
-    }
-
-    pub fn note_start_is_over(&self) {
-        self.drivers.note_start_is_over();
-    }
-
-    /// Waits for the equipment to take its last writes.
-    pub fn flush(&self) {
+    fn flush(&self) {
         if !self.drivers.finish(LONGEST_FLUSH) {
             tracing::warn!("some equipment has not taken its last write, and is left to its own timer");
         }
     }
 
-    pub fn failing_outputs(&self) -> usize {
+    fn failing_outputs(&self) -> usize {
         self.failing.len()
     }
 
-    pub fn is_config_refused(&self) -> bool {
+    fn is_config_refused(&self) -> bool {
         self.mistake.is_some()
     }
 }

@@ -3,6 +3,7 @@
 mod calendar;
 mod config;
 mod daemon;
+mod driver;
 mod equipment;
 mod state_file;
 mod together;
@@ -12,10 +13,14 @@ use std::path::Path;
 pub use calendar::WallClock;
 pub use config::{CONFIG_FILE, Config};
 pub use daemon::Daemon;
+pub use driver::Driver;
+pub use equipment::Equipment;
+pub use mio::Waker;
 pub use poletop_drivers::{DriverConfig, EquipmentConfig};
 use poletop_plan::Contact;
 use poletop_trust::{Credentials, Purpose};
 use serde::{Deserialize, Serialize};
+pub use state_file::{DiskWork, RunDiskWork};
 pub use together::Together;
 
 use crate::Traffic;

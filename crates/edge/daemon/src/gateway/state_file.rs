@@ -1,12 +1,11 @@
-//! The gateway's files, written by a thread of their own so that a lease never waits for a disk.
+//! The gateway's files, written by another thread so that a lease never waits for a disk.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Condvar, Mutex};
-use std::thread::JoinHandle;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, mpsc};
 
 use anyhow::{Context, Result};
 use mio::Waker;
@@ -25,18 +24,31 @@ const MEETINGS_HEADING: &[u8] = b"poletop addresses 1\n";
 /// Where each controller was last met.
 pub type Meetings = BTreeMap<NodeId, SocketAddr>;
 
+pub type DiskWork = Box<dyn FnOnce() + Send>;
+/// Has another thread do the work, and does not wait for that.
+pub type RunDiskWork = Arc<dyn Fn(DiskWork) + Send + Sync>;
+
+/// The thread ends with the last copy of the result.
+pub fn on_its_own_thread() -> Result<RunDiskWork> {
+    let (sender, queue) = mpsc::channel::<DiskWork>();
+    std::thread::Builder::new().name("disk".into()).spawn(move || queue.into_iter().for_each(|work| work()))?;
+    Ok(Arc::new(move |work| sender.send(work).expect("the thread outlives its sender")))
+}
+
 /// Dropping it finishes the pending write and unlocks the folder.
 pub struct StateFile {
     shared: Arc<Shared>,
     meetings: Meetings,
-    writer: Option<JoinHandle<()>>,
+    path: PathBuf,
+    waker: Arc<Waker>,
+    run: RunDiskWork,
     _lock: File,
 }
 
 #[derive(Default)]
 struct Shared {
     work: Mutex<Work>,
-    changed: Condvar,
+    finished: Condvar,
     synced: AtomicU64,
     errors: AtomicU64,
     is_failing: AtomicBool,
@@ -48,7 +60,8 @@ struct Work {
     pending: Option<(u64, Box<Saved>)>,
     meetings: Option<Meetings>,
     history: Option<Vec<Page>>,
-    is_stopping: bool,
+    /// Whether a thread has been asked to do it, and has yet to find that nothing is left.
+    is_under_way: bool,
 }
 
 enum Job {
@@ -59,16 +72,24 @@ enum Job {
 
 impl StateFile {
     /// With what it holds. That is nothing if it is absent or damaged. `waker` is woken after each save.
-    pub fn open(data: &Path, waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
-        let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
-        let (saved, theirs) = (read(&path)?.unwrap_or_default(), shared.clone());
-        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, &waker))?;
+    pub fn open(data: &Path, waker: Arc<Waker>, run: RunDiskWork) -> Result<(StateFile, Saved)> {
+        let (lock, path) = (stored::lock(data, "gateway")?, data.join("state"));
+        let saved = read(&path)?.unwrap_or_default();
         let meetings = stored::read(&data.join(MEETINGS_FILE), MEETINGS_HEADING).unwrap_or_default();
-        Ok((StateFile { shared, meetings, writer: Some(writer), _lock: lock }, saved))
+        Ok((StateFile { shared: Arc::default(), meetings, path, waker, run, _lock: lock }, saved))
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Work)) {
+        let mut work = self.shared.work();
+        change(&mut work);
+        if !std::mem::replace(&mut work.is_under_way, true) {
+            let (shared, path, waker) = (self.shared.clone(), self.path.clone(), self.waker.clone());
+            (self.run)(Box::new(move || shared.write_all(&path, &waker)));
+        }
     }
 
     pub fn save(&self, edition: u64, saved: Box<Saved>) {
-        self.shared.change(|work| work.pending = Some((edition, saved)));
+        self.change(|work| work.pending = Some((edition, saved)));
     }
 
     /// What an earlier start left for the historian.
@@ -77,7 +98,7 @@ impl StateFile {
     }
 
     pub fn save_history(&self, pages: Vec<Page>) {
-        self.shared.change(|work| work.history = Some(pages));
+        self.change(|work| work.history = Some(pages));
     }
 
     pub fn meetings(&self) -> &Meetings {
@@ -86,7 +107,7 @@ impl StateFile {
 
     pub fn note_meeting(&mut self, controller: NodeId, address: SocketAddr) {
         if self.meetings.insert(controller, address) != Some(address) {
-            self.shared.change(|work| work.meetings = Some(self.meetings.clone()));
+            self.change(|work| work.meetings = Some(self.meetings.clone()));
         }
     }
 
@@ -138,25 +159,23 @@ fn read(path: &Path) -> Result<Option<Saved>> {
 
 impl Drop for StateFile {
     fn drop(&mut self) {
-        self.shared.change(|work| work.is_stopping = true);
-        self.writer.take().map(JoinHandle::join);
+        drop(self.shared.finished.wait_while(self.shared.work(), |work| work.is_under_way));
     }
 }
 
 impl Shared {
-    fn change(&self, change: impl FnOnce(&mut Work)) {
-        change(&mut self.work.lock().expect("no holder panics"));
-        self.changed.notify_one();
+    fn work(&self) -> MutexGuard<'_, Work> {
+        self.work.lock().expect("no holder panics")
     }
 
     fn next(&self) -> Option<Job> {
-        let work = self.work.lock().expect("no holder panics");
-        let work = self.changed.wait_while(work, |work| {
-            work.pending.is_none() && work.meetings.is_none() && work.history.is_none() && !work.is_stopping
-        });
-        let mut work = work.expect("no holder panics");
+        let mut work = self.work();
         let state = work.pending.take().map(|(edition, saved)| Job::State(edition, saved));
-        state.or_else(|| work.meetings.take().map(Job::Meetings)).or_else(|| work.history.take().map(Job::History))
+        let job =
+            state.or_else(|| work.meetings.take().map(Job::Meetings)).or_else(|| work.history.take().map(Job::History));
+        work.is_under_way = job.is_some();
+        self.finished.notify_one();
+        job
     }
 
     fn write_all(&self, path: &Path, waker: &Waker) {
@@ -216,7 +235,7 @@ mod tests {
     fn where_a_controller_was_last_met_outlasts_a_restart() {
         let (data, poll) = (tempfile::tempdir().unwrap(), mio::Poll::new().unwrap());
         let waker = Arc::new(Waker::new(poll.registry(), mio::Token(0)).unwrap());
-        let open = || StateFile::open(data.path(), waker.clone()).unwrap().0;
+        let open = || StateFile::open(data.path(), waker.clone(), on_its_own_thread().unwrap()).unwrap().0;
         for address in [1, 2].map(|port| SocketAddr::from(([127, 0, 0, 1], port))) {
             open().note_meeting(NodeId(7), address);
             assert_eq!(*open().meetings(), Meetings::from([(NodeId(7), address)]));

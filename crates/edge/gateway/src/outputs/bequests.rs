@@ -25,12 +25,18 @@ impl Gateway {
         self.out.presumes_own_timers = true;
     }
 
+    /// Has every lease renewed on readings from after this, which is about now. A calm scope would wait until most of each has
+    /// gone, and that leaves too little for equipment that hears of a renewal only when it polls.
+    pub fn renew_leases(&mut self, after: Instant) {
+        self.devices.outputs.renewal_asked = Some(after);
+    }
+
     /// It was `asked` to stop then. Has the leases renewed that it will leave running, and says whether any has yet to be.
     pub fn renew_what_it_will_leave(&mut self, asked: Instant) -> bool {
         let Gateway { devices, out, .. } = self;
         let is_old = |port: &Port| port.may_be_left(out) && port.basis.dated() < asked - PATIENCE;
         let has_any = devices.outputs.ports().iter().any(is_old);
-        devices.outputs.leaving = has_any.then_some(asked);
+        devices.outputs.renewal_asked = has_any.then_some(asked);
         has_any
     }
 }

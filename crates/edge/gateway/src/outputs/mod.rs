@@ -66,8 +66,8 @@ pub struct Outputs {
     pub clearance: Clearance,
     /// When a permit last brought any devices or states.
     handed_over: Option<Instant>,
-    /// When the gateway was asked to stop, while it wants its leases renewed first.
-    leaving: Option<Instant>,
+    /// When the driver last wanted the leases renewed, as it does before it stops.
+    renewal_asked: Option<Instant>,
 }
 
 /// One output of one device, or one state.
@@ -158,7 +158,7 @@ impl Outputs {
     /// An answer is wanted whose readings are from after this: to rest on the schedules' present rows, or to be left running.
     pub fn awaited(&self) -> Option<Instant> {
         let own_rows = self.saves.earliest_first_reading.filter(|&it| it < Instant::NEVER);
-        own_rows.max(self.clearance.awaited).max(self.leaving)
+        own_rows.max(self.clearance.awaited).max(self.renewal_asked)
     }
 
     pub fn reach(&mut self, port: PortId) -> &mut Reach {

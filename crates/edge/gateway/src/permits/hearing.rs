@@ -22,6 +22,11 @@ impl Gateway {
         knows_its_outputs && !self.devices.outputs.ports().iter().any(Port::awaits_a_write)
     }
 
+    /// Whether it has a permit of this start, and every override that was in force by then.
+    pub fn has_its_overrides(&self) -> bool {
+        self.permits.has_one() && !self.overrides.is_behind_its_permit()
+    }
+
     pub(crate) fn hear_permits(&mut self, from: NodeId, sealed: &SealedPermits) {
         let me = NodeId::of(&self.out.name);
         let Some(permit) = sealed.permits.iter().find(|it| it.gateway == me && self.permits.awaits(it)) else { return };

@@ -69,6 +69,11 @@ impl Links {
         self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: [&[RESET][..], &index].concat() });
     }
 
+    /// When it last showed that it no longer has our session: it has restarted, or has taken another start of ours.
+    pub fn refused(&self, peer: NodeId) -> Option<Instant> {
+        self.peers.get(&peer)?.reset
+    }
+
     /// Sends a keepalive or a ping if one is due, and says when to call again. With no session it does nothing.
     pub fn keep_in_touch(&mut self, peer: NodeId, terms: InTouch) -> Instant {
         // Gateways that started together must not go on sending together.

@@ -1,0 +1,263 @@
+//! Makes samples of what one device posts. Each is as old as the device says, and its clock's error.
+
+use std::sync::{Arc, LazyLock};
+
+use poletop_gateway::Instant;
+use poletop_language::Sep2Row;
+use poletop_number::Number;
+use poletop_plan::vocabulary::{KW, LOWEST_PU, POWER, PU, VOLTAGE};
+use poletop_sep2::{Field, Fields, FormKind, Output, Reading, Time};
+
+use super::Moment;
+
+const SITE: &str = "site";
+const RATING: &str = "rating";
+
+static INPUTS: LazyLock<Vec<Input>> = LazyLock::new(|| {
+    let all: [(&str, &[&str]); 11] = [
+        (POWER, &[KW]),
+        (SITE, &[KW]),
+        ("vars", &["kvar"]),
+        ("site_vars", &["kvar"]),
+        (VOLTAGE, &[PU, LOWEST_PU]),
+        ("frequency", &["hz"]),
+        ("connected", &["on"]),
+        ("mode", &["code"]),
+        ("faults", &["bits"]),
+        ("charge", &["soc"]),
+        (RATING, &[KW]),
+    ];
+    all.map(|(name, columns)| Input { name: name.into(), columns: columns.iter().map(|&it| it.into()).collect() })
+        .into()
+});
+
+/// The standard's codes: of units, of qualifiers, of flows and of phases.
+const VOLTS: u8 = 29;
+const HERTZ: u8 = 33;
+const WATTS: u8 = 38;
+const VARS: u8 = 63;
+const UNQUALIFIED_AVERAGE_OR_NORMAL: [u8; 3] = [0, 2, 12];
+const MAXIMUM: u8 = 8;
+const REVERSE: u8 = 19;
+const ALL_PHASES: [u8; 3] = [0, 224, 225];
+/// Each phase has another code with this bit set, which says that it is measured to neutral.
+const TO_NEUTRAL: u8 = 1;
+const SINGLE_PHASES: [u8; 3] = [128, 64, 32];
+/// A bit of a point's role, and one of a reading's quality.
+const WHOLE_SITE: u16 = 2;
+const QUESTIONABLE: u16 = 0x10;
+
+pub struct Input {
+    pub name: Arc<str>,
+    pub columns: Arc<[Arc<str>]>,
+}
+
+#[derive(Default)]
+pub struct Telemetry {
+    /// The newest of each meter.
+    measured: Vec<Measured>,
+    /// The newest of each input.
+    pub samples: Vec<Sample>,
+    /// Why its last post was not believed.
+    pub trouble: Option<&'static str>,
+}
+
+pub struct Sample {
+    pub input: &'static Input,
+    pub values: Vec<Number>,
+    start: Time,
+    pub taken: Instant,
+    pub arrived: Instant,
+    pub is_offered: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Measured {
+    meter: Meter,
+    value: f64,
+    start: Time,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Meter {
+    unit: u8,
+    is_of_the_site: bool,
+    /// 0 for all of them together.
+    phase: u8,
+    is_reverse: bool,
+    is_a_maximum: bool,
+}
+
+/// Power in the direction that an output limits, from `start` on. If it is not exact, the real flow is no higher.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Flow {
+    pub kw: Number,
+    pub start: Time,
+    pub is_exact: bool,
+}
+
+impl Meter {
+    /// `None` for a reading that no input is made of.
+    fn of(reading: &Reading) -> Option<Meter> {
+        let (kind, phase) = (reading.kind, reading.kind.phase & !TO_NEUTRAL);
+        let is_a_maximum = kind.qualifier == MAXIMUM;
+        let is_of_use = [VOLTS, HERTZ, WATTS, VARS].contains(&kind.unit)
+            && (is_a_maximum || UNQUALIFIED_AVERAGE_OR_NORMAL.contains(&kind.qualifier))
+            && reading.quality_flags.unwrap_or(0) & QUESTIONABLE == 0;
+        let phase =
+            if ALL_PHASES.contains(&kind.phase) { 0 } else { *SINGLE_PHASES.iter().find(|it| **it == phase)? };
+        let (is_of_the_site, is_reverse) = (reading.role_flags & WHOLE_SITE != 0, kind.flow == REVERSE);
+        is_of_use.then_some(Meter { unit: kind.unit, is_of_the_site, phase, is_reverse, is_a_maximum })
+    }
+}
+
+impl Telemetry {
+    pub fn hear_readings(&mut self, readings: &[Reading], row: &Sep2Row, moment: Moment) {
+        for (meter, reading) in readings.iter().filter_map(|reading| Some((Meter::of(reading)?, reading))) {
+            let Some(start) = self.believe(reading.start, row, moment) else { continue };
+            let new = Measured { meter, value: reading.value.to_f64(), start };
+            match self.measured.iter_mut().find(|it| it.meter == meter) {
+                Some(old) if old.start <= start => *old = new,
+                Some(_) => {}
+                None => self.measured.push(new),
+            }
+        }
+        let out_of_it = if row.is_forward_out == Some(true) { 1.0 } else { -1.0 };
+        let generated = |kw: f64| if row.is_forward_out.is_some() { kw * out_of_it } else { kw.abs() };
+        let flows: [(_, _, &dyn Fn(f64) -> f64); 4] = [
+            (POWER, (WATTS, false), &generated),
+            (SITE, (WATTS, true), &|kw| -kw),
+            ("vars", (VARS, false), &|kvar| kvar * out_of_it),
+            ("site_vars", (VARS, true), &|kvar| -kvar),
+        ];
+        for (input, of, signed) in flows {
+            if let Some((forward, start)) = total(&self.current(of, row)) {
+                self.set(input, &[signed(forward / 1_000.0)], start, row, moment);
+            }
+        }
+        let either =
+            |unit| [true, false].map(|site| self.current((unit, site), row)).into_iter().max_by_key(|it| newest(it));
+        let (volts, hertz) = (either(VOLTS).unwrap_or_default(), either(HERTZ).unwrap_or_default());
+        if let Some((values, start)) = row.nominal_v.and_then(|nominal| per_unit(&volts, nominal.to_f64())) {
+            self.set(VOLTAGE, &values, start, row, moment);
+        }
+        if let Some(hertz) = hertz.first() {
+            self.set("frequency", &[hertz.value], hertz.start, row, moment);
+        }
+    }
+
+    pub fn hear_form(&mut self, kind: FormKind, fields: &Fields, row: &Sep2Row, moment: Moment) {
+        type Column = (&'static str, &'static str, fn(f64) -> f64);
+        let (time, columns): (_, &[Column]) = match kind {
+            FormKind::Settings => ("updatedTime", &[("setMaxW", RATING, |watts| watts / 1_000.0)]),
+            FormKind::Status => (
+                "readingTime",
+                &[
+                    ("storConnectStatus", "connected", |bits| bits % 2.0),
+                    ("genConnectStatus", "connected", |bits| bits % 2.0),
+                    ("operationalModeStatus", "mode", |code| code),
+                    ("alarmStatus", "faults", |bits| bits),
+                    ("stateOfChargeStatus", "charge", |hundredths| hundredths / 10_000.0),
+                ],
+            ),
+            _ => return,
+        };
+        let number =
+            |name| if let Some(Field::Number(number)) = fields.get(name) { Some(number.to_f64()) } else { None };
+        let Some(start) = self.believe(number(time).map(|time| time as Time), row, moment) else { return };
+        for &(field, input, convert) in columns {
+            if let Some(value) = number(field) {
+                self.set(input, &[convert(value)], start, row, moment);
+            }
+        }
+    }
+
+    /// Nothing is ever dated by its arrival, since a client may have kept it through an outage.
+    fn believe(&mut self, start: Option<Time>, row: &Sep2Row, moment: Moment) -> Option<Time> {
+        self.trouble = match start {
+            None => Some("its readings do not say when they were taken"),
+            Some(start) if start > moment.time() + i64::from(row.clock_error_s) + 1 => {
+                Some("its readings are from the future, so its clock is out by more than its `clock_error_s`")
+            }
+            Some(_) => None,
+        };
+        start.filter(|_| self.trouble.is_none()).map(|start| start.max(0))
+    }
+
+    /// The meters that are still posted. Maxima are used only by a device that gives nothing else.
+    fn current(&self, (unit, is_of_the_site): (u8, bool), row: &Sep2Row) -> Vec<Measured> {
+        let is_its = |it: &Measured| (it.meter.unit, it.meter.is_of_the_site) == (unit, is_of_the_site);
+        let mut all = Vec::from_iter(self.measured.iter().copied().filter(is_its));
+        let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
+        all.retain(|it| it.start >= oldest);
+        let has_others = all.iter().any(|it| !it.meter.is_a_maximum);
+        all.retain(|it| !(has_others && it.meter.is_a_maximum));
+        all
+    }
+
+    /// A repeat, or an older one, changes nothing.
+    fn set(&mut self, input: &str, values: &[f64], start: Time, row: &Sep2Row, moment: Moment) {
+        let (input, values) =
+            (INPUTS.iter().find(|it| *it.name == *input), values.iter().copied().map(Number::from_f64));
+        let (input, values) = (input.expect("it is listed"), Vec::from_iter(values));
+        let taken = moment.instant_of(start - i64::from(row.clock_error_s));
+        let new = Sample { input, values, start, taken, arrived: moment.instant, is_offered: false };
+        match self.samples.iter_mut().find(|it| it.input.name == input.name) {
+            Some(old) if old.start < start => *old = new,
+            Some(old) if old.start == start && old.values != new.values => *old = Sample { taken: old.taken, ..new },
+            Some(_) => {}
+            None => self.samples.push(new),
+        }
+    }
+
+    fn sample(&self, input: &str) -> Option<(Number, Time)> {
+        self.samples.iter().find(|it| *it.input.name == *input).map(|it| (it.values[0], it.start))
+    }
+
+    pub fn rated_kw(&self) -> Option<Number> {
+        self.sample(RATING).map(|(kw, _)| kw)
+    }
+
+    pub fn has_volts(&self) -> bool {
+        self.measured.iter().any(|it| it.meter.unit == VOLTS)
+    }
+
+    pub fn flow_under(&self, output: Output, row: &Sep2Row) -> Option<Flow> {
+        let flow = |input, signed: fn(Number) -> Number, is_exact| {
+            self.sample(input).map(|(kw, start)| Flow { kw: signed(kw), start, is_exact })
+        };
+        match output {
+            Output::GenerationLimit => flow(POWER, |kw| kw, true),
+            // It cannot export more than it generates.
+            Output::ExportLimit => flow(SITE, |kw| kw, true).or_else(|| flow(POWER, |kw| kw, false)),
+            Output::ImportLimit => flow(SITE, Number::negated, true),
+            Output::LoadLimit if row.is_forward_out.is_some() => flow(POWER, Number::negated, true),
+            Output::LoadLimit => flow(POWER, Number::abs, false),
+            Output::Energize | Output::Connect => flow(POWER, Number::abs, true),
+        }
+    }
+}
+
+fn newest(measured: &[Measured]) -> Option<Time> {
+    measured.iter().map(|it| it.start).max()
+}
+
+/// Forward less reverse, of all phases together or else of each, and the oldest start among those.
+fn total(measured: &[Measured]) -> Option<(f64, Time)> {
+    let has_a_total = measured.iter().any(|it| it.meter.phase == 0);
+    // A client may post only the direction in which power is flowing.
+    let is_replaced =
+        |it: &Measured| measured.iter().any(|other| other.meter.phase == it.meter.phase && other.start > it.start);
+    let parts = measured.iter().filter(|it| (it.meter.phase == 0) == has_a_total && !is_replaced(it));
+    let forward = parts.clone().map(|it| if it.meter.is_reverse { -it.value } else { it.value }).sum();
+    Some((forward, parts.map(|it| it.start).min()?))
+}
+
+/// The highest phase and the lowest. As for a SunSpec inverter, a dead terminal is no phase, and a wild voltage is no reading.
+fn per_unit(volts: &[Measured], nominal_v: f64) -> Option<([f64; 2], Time)> {
+    let has_phases = volts.iter().any(|it| it.meter.phase != 0);
+    let live = volts.iter().filter(|it| (it.meter.phase != 0) == has_phases && it.value >= 0.1 * nominal_v);
+    let each = || live.clone().map(|it| it.value / nominal_v);
+    let highest = each().reduce(f64::max).filter(|pu| (0.7..1.5).contains(pu))?;
+    Some(([highest, each().fold(highest, f64::min)], live.clone().map(|it| it.start).min()?))
+}

@@ -1,0 +1,341 @@
+//! All the server's business with the keepers, on one thread: its seat, the grid model, and what clients have enrolled.
+//!
+//! It reads the end of the history each second, and fetches the model or the facts again only after a change that could touch them.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::convert::Infallible;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use poletop_language::{NamedRow, Sheet};
+use poletop_number::Number;
+use poletop_operator::api::{FactRow, Record};
+use poletop_operator::{Change, Client, Outcome};
+use poletop_sep2::{Enrolment, Lfdi, Unsaved};
+
+use crate::config::Registration;
+use crate::directory::{Directory, Enrolled};
+use crate::seat::{self, Claim, Seat};
+use crate::shared::{Request, Shared, locked};
+
+const REGISTERED: &str = "sep2_registered";
+const NMI: &str = "sep2_nmi";
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// For a look or a save. A client waits 4 s for its answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// After more changes than this, it is quicker to fetch everything.
+const MOST_RECORDS: u64 = 500;
+/// Each is a revision, and the history keeps those for ever.
+const NMI_CHANGES_IN_AN_HOUR: u32 = 5;
+
+pub struct Registrar {
+    shared: Arc<Shared>,
+    client: Client,
+    seat: Seat,
+    /// It has followed every change up to this one, but for what is `stale`.
+    revision: u64,
+    stale: Stale,
+    /// The later revisions that are its own saves.
+    own: BTreeSet<u64>,
+    enrolled: HashMap<Lfdi, Enrolled>,
+    has_timed_rows: bool,
+    registration: Registration,
+    /// In this hour, which began then.
+    nmi_changes: (HashMap<Lfdi, u32>, Instant),
+    /// Whether the keepers have shown the claim of any other start.
+    has_a_predecessor: bool,
+    trouble: Option<String>,
+}
+
+#[derive(Clone, Copy)]
+struct Stale {
+    facts: bool,
+    model: bool,
+}
+
+/// Why a look failed.
+enum Failure {
+    Replaced(anyhow::Error),
+    Passing(anyhow::Error),
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Failure {
+    fn from(error: E) -> Failure {
+        Failure::Passing(error.into())
+    }
+}
+
+impl Stale {
+    const ALL: Stale = Stale { facts: true, model: true };
+}
+
+impl Registrar {
+    pub fn new(shared: Arc<Shared>, client: Client, seat: Seat) -> Registrar {
+        let registration = locked(&shared.config).registration;
+        Registrar {
+            shared,
+            client,
+            seat,
+            revision: 0,
+            stale: Stale::ALL,
+            own: BTreeSet::new(),
+            enrolled: HashMap::new(),
+            has_timed_rows: false,
+            registration,
+            nmi_changes: (HashMap::new(), Instant::now()),
+            has_a_predecessor: false,
+            trouble: None,
+        }
+    }
+
+    /// Waits until this is the cluster's server, and the fleet is filled in. Says whether there has been another.
+    pub fn take_the_seat(&mut self) -> Result<bool> {
+        while !self.look()? {
+            std::thread::sleep(LOOK_EVERY / 4);
+        }
+        Ok(self.has_a_predecessor)
+    }
+
+    /// It ends only when the server has been replaced.
+    pub fn run(&mut self, requests: &mpsc::Receiver<Request>) -> Result<Infallible> {
+        loop {
+            let next_look = Instant::now() + LOOK_EVERY;
+            while let Some(left) = next_look.checked_duration_since(Instant::now()) {
+                match requests.recv_timeout(left) {
+                    Ok(first) => self.enrol([first].into_iter().chain(requests.try_iter()).collect()),
+                    Err(mpsc::RecvTimeoutError::Timeout) => {}
+                    Err(mpsc::RecvTimeoutError::Disconnected) => bail!("no more clients are served"),
+                }
+            }
+            self.follow_the_configuration();
+            self.look()?;
+        }
+    }
+
+    /// Whether the server is now up to date.
+    fn look(&mut self) -> Result<bool> {
+        let trouble = match self.catch_up() {
+            Ok(()) => None,
+            Err(Failure::Passing(error)) => Some(format!("{error:#}")),
+            Err(Failure::Replaced(error)) => return Err(error),
+        };
+        match &trouble {
+            _ if trouble == self.trouble => {}
+            Some(why) => tracing::warn!("cannot follow the keepers, and will try again: {why}"),
+            None => tracing::info!("follows the keepers again"),
+        }
+        self.trouble = trouble;
+        Ok(self.trouble.is_none())
+    }
+
+    fn catch_up(&mut self) -> Result<(), Failure> {
+        let (asked, client) = (poletop_edge::now(), self.client.until(Instant::now() + PATIENCE));
+        let mut history = client.history(Some(1))?;
+        let missed = history.revision.saturating_sub(self.revision);
+        if (2..=MOST_RECORDS).contains(&missed) && self.revision > 0 {
+            history = client.history_before(history.revision + 1, Some(missed as usize))?;
+        }
+        let last = history.records.last().map_or(0, |record| record.revision);
+        history.records.retain(|record| record.revision > self.revision);
+        if history.records.first().map_or(last, |first| first.previous) != self.revision {
+            self.stale = Stale::ALL;
+        }
+        history.records.iter().for_each(|record| self.note(record));
+        self.own.retain(|&revision| revision > last);
+        self.revision = last;
+
+        if self.stale.facts {
+            self.fetch_facts()?;
+            self.stale.facts = false;
+        }
+        self.shared.tenure.note_leaders_word(asked);
+        if self.stale.model {
+            self.fetch_model()?;
+            self.stale.model = false;
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, record: &Record) {
+        match serde_json::from_str::<(String, Change)>(&record.statement).map(|(_, change)| change) {
+            _ if self.own.contains(&record.revision) => {}
+            Ok(Change::Put { relation, .. } | Change::PutFile { relation, .. } | Change::Delete { relation, .. }) => {
+                self.stale.facts |= [seat::FACT, REGISTERED, NMI].contains(&&*relation);
+            }
+            Ok(Change::Deploy { grid: Some(_), .. } | Change::PatchGrid { .. } | Change::Rollback { .. }) => {
+                self.stale.model = true;
+            }
+            Ok(Change::Restore { .. }) => self.stale = Stale::ALL,
+            Ok(_) => {}
+            // The keepers did it by themselves, as they end a row that was put for a while.
+            Err(_) => self.stale.facts |= self.has_timed_rows,
+        }
+    }
+
+    fn fetch_facts(&mut self) -> Result<(), Failure> {
+        let facts = self.client.facts()?;
+        let rows = |fact: &'static str| facts.facts.iter().filter(move |it| it.relation == fact);
+        let saved = rows(seat::FACT).find_map(|it| Claim::of(&it.row));
+        if let Some(claim) = self.seat.answer(saved.as_ref()).map_err(Failure::Replaced)? {
+            self.has_a_predecessor |= saved.is_some();
+            let (relation, based_on) = (seat::FACT.to_owned(), Some(facts.revision));
+            self.save(Change::Put { relation, row: claim.row(), for_s: None, based_on })?;
+            self.seat.answer(Some(&claim)).map_err(Failure::Replaced)?;
+        }
+        self.has_timed_rows = [REGISTERED, NMI].into_iter().flat_map(rows).any(|it| it.ends_in_s.is_some());
+
+        let mut enrolled = HashMap::<Lfdi, Enrolled>::new();
+        let whole = |row: &NamedRow, column| Some(row.get(column)?.parse::<Number>().ok()?.millionths() / 1_000_000);
+        for FactRow { relation, row, .. } in rows(REGISTERED).chain(rows(NMI)) {
+            let Some(device) = row.get("lfdi").and_then(|lfdi| lfdi.parse().ok()) else { continue };
+            let its = enrolled.entry(device).or_default();
+            if relation == NMI {
+                its.nmi = row.get("nmi").filter(|nmi| is_an_nmi(nmi)).cloned();
+            } else {
+                let category = whole(row, "category").and_then(|bits| bits.try_into().ok());
+                its.registered = Some((whole(row, "unix_s").unwrap_or(0), category.unwrap_or(0)));
+            }
+        }
+        let old = std::mem::replace(&mut self.enrolled, enrolled);
+        self.enter(|device| old.get(&device) != self.enrolled.get(&device));
+        Ok(())
+    }
+
+    fn fetch_model(&mut self) -> Result<()> {
+        let model = self.client.leaders_model()?;
+        if model.revision < self.revision {
+            bail!("the leader has yet to show the grid model of revision {}", self.revision);
+        }
+        let (old, new) = (self.shared.directory(), Arc::new(Directory::of(model)?));
+        let changes = new.changes_since(&old);
+        let mut fleet = self.shared.server.fleet();
+        changes.apply(|device| self.standing_of(device), &mut fleet);
+        *locked(&self.shared.directory) = new.clone();
+        drop(fleet);
+        tracing::info!(devices = new.by_lfdi.len(), changed = changes.entered.len(), "read the grid model");
+        Ok(())
+    }
+
+    fn follow_the_configuration(&mut self) {
+        let registration = locked(&self.shared.config).registration;
+        if std::mem::replace(&mut self.registration, registration) != registration {
+            self.enter(|_| true);
+        }
+    }
+
+    fn standing_of(&self, device: Lfdi) -> Enrolled {
+        let saved = self.enrolled.get(&device).cloned().unwrap_or_default();
+        let by_default = (self.registration == Registration::OutOfBand).then_some((0, 0));
+        Enrolled { registered: saved.registered.or(by_default), ..saved }
+    }
+
+    fn enter(&self, has_changed: impl Fn(Lfdi) -> bool) {
+        self.shared.directory().by_lfdi.keys().filter(|&&it| has_changed(it)).for_each(|&it| self.enter_one(it));
+    }
+
+    fn enter_one(&self, device: Lfdi) {
+        let listed = &self.shared.directory().by_lfdi[&device];
+        if let Err(refused) = listed.enter(&self.standing_of(device), &mut self.shared.server.fleet()) {
+            tracing::error!("{}: {refused}", listed.name);
+        }
+    }
+
+    /// All that have come meanwhile are saved together, so a rush of registrations makes few revisions.
+    fn enrol(&mut self, mut requests: Vec<Request>) {
+        requests.retain(|(_, answer)| !answer.is_closed());
+        let (mut rows, mut waiting) = (BTreeMap::<_, BTreeMap<Lfdi, Enrolled>>::new(), Vec::new());
+        for (enrolment, answer) in requests {
+            match self.judge(enrolment) {
+                Ok((_, device, wanted)) if wanted == self.standing_of(device) => drop(answer.send(Ok(()))),
+                Ok((fact, device, wanted)) => {
+                    rows.entry(fact).or_default().insert(device, wanted);
+                    waiting.push((fact, answer));
+                }
+                Err(unsaved) => drop(answer.send(Err(unsaved))),
+            }
+        }
+        for (fact, devices) in rows {
+            let saved = self.save(put(fact, &devices));
+            if let Err(error) = &saved {
+                tracing::warn!(devices = devices.len(), "cannot save `{fact}`, so clients must ask again: {error:#}");
+            }
+            for (device, wanted) in devices.into_iter().take_while(|_| saved.is_ok()) {
+                let its = self.enrolled.entry(device).or_default();
+                if fact == NMI {
+                    its.nmi = wanted.nmi
+                } else {
+                    its.registered = wanted.registered
+                }
+                self.enter_one(device);
+            }
+            for (_, answer) in waiting.extract_if(.., |(its, _)| *its == fact) {
+                let _ = answer.send(if saved.is_ok() { Ok(()) } else { Err(Unsaved::Unavailable) });
+            }
+        }
+    }
+
+    /// The fact that it changes, and what its device would then have.
+    fn judge(&mut self, enrolment: Enrolment) -> Result<(&'static str, Lfdi, Enrolled), Unsaved> {
+        let directory = self.shared.directory();
+        match enrolment {
+            Enrolment::Register { client, device, category } => {
+                directory.by_lfdi.get(&device).filter(|it| it.owner() == client).ok_or(Unsaved::Refused)?;
+                let (standing, now) = (self.standing_of(device), self.shared.server.clock().now());
+                let registered = standing.registered.or(Some((now, category.unwrap_or(0))));
+                Ok((REGISTERED, device, Enrolled { registered, ..standing }))
+            }
+            Enrolment::ConnectionPoint { device, id } => {
+                let listed = directory.by_lfdi.get(&device).filter(|_| is_an_nmi(&id));
+                listed.filter(|it| it.row.nmi.as_ref().is_none_or(|nmi| *nmi == id)).ok_or(Unsaved::Refused)?;
+                let standing = self.standing_of(device);
+                if standing.nmi.as_ref().is_some_and(|nmi| *nmi != id) && !self.may_change_its_nmi(device) {
+                    return Err(Unsaved::Unavailable);
+                }
+                Ok((NMI, device, Enrolled { nmi: Some(id), ..standing }))
+            }
+        }
+    }
+
+    fn may_change_its_nmi(&mut self, device: Lfdi) -> bool {
+        if self.nmi_changes.1.elapsed() >= Duration::from_secs(3_600) {
+            self.nmi_changes = (HashMap::new(), Instant::now());
+        }
+        let count = self.nmi_changes.0.entry(device).or_default();
+        *count = count.saturating_add(1);
+        *count <= NMI_CHANGES_IN_AN_HOUR
+    }
+
+    /// One whose outcome is unknown shows in the history, if it is saved after all.
+    fn save(&mut self, change: Change) -> Result<()> {
+        match self.client.until(Instant::now() + PATIENCE).change(change) {
+            Outcome::Saved { revision, .. } => self.own.insert(revision),
+            Outcome::Refused { reason } | Outcome::Unknown { reason, .. } => bail!("{}", reason.trim_end()),
+        };
+        Ok(())
+    }
+}
+
+fn is_an_nmi(text: &str) -> bool {
+    (1..=32).contains(&text.chars().count()) && text.trim() == text && !text.contains(char::is_control)
+}
+
+/// The history shows a single row itself, and of a file only its hash.
+fn put(fact: &str, devices: &BTreeMap<Lfdi, Enrolled>) -> Change {
+    let row = |(device, enrolled): (&Lfdi, &Enrolled)| {
+        let (unix_s, category) = enrolled.registered.unwrap_or_default();
+        let cells = match fact {
+            NMI => vec![("nmi", enrolled.nmi.clone().unwrap_or_default())],
+            _ => vec![("unix_s", unix_s.to_string()), ("category", category.to_string())],
+        };
+        NamedRow::from_iter(cells.into_iter().chain([("lfdi", device.to_string())]).map(|(name, it)| (name.into(), it)))
+    };
+    let (relation, rows) = (fact.to_owned(), Vec::from_iter(devices.iter().map(row)));
+    if let [row] = &rows[..] {
+        return Change::Put { relation, row: row.clone(), for_s: None, based_on: None };
+    }
+    let records = [Vec::from_iter(rows[0].keys())].into_iter().chain(rows.iter().map(|row| row.values().collect()));
+    let text = Sheet::lines(b',', records.map(|record| record.into_iter().map(String::as_str)));
+    Change::PutFile { relation, name: format!("{} devices", rows.len()), text, for_s: None }
+}

@@ -1,0 +1,152 @@
+//! Starts the server's parts in order, and ends them.
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use poletop_edge::{Watchdog, gateway};
+use poletop_operator::Client;
+use poletop_sep2::Limits;
+use poletop_sep2::tls::Identity;
+use poletop_trust::Profile;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Builder;
+
+use crate::config::Config;
+use crate::pool::{Pool, gateway_files};
+use crate::registrar::Registrar;
+use crate::seat::Seat;
+use crate::shared::{Reception, Shared, locked};
+use crate::tenure::HANDOVER;
+
+const CHORES_PERIOD: Duration = Duration::from_secs(1);
+const MOST_WAITING_ENROLMENTS: usize = 10_000;
+const BACKLOG: u32 = 4_096;
+/// Open files that are not clients': so many for each gateway, and these besides.
+const FILES_FOR_A_GATEWAY: usize = 4;
+const OTHER_FILES: usize = 256;
+
+pub struct Service {
+    file: PathBuf,
+    config: Config,
+    identity: Identity,
+    profile: Profile,
+    events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
+}
+
+enum Event {
+    /// It is the cluster's server, and may serve from then on.
+    Seated {
+        has_a_predecessor: bool,
+    },
+    Ended(Result<()>),
+}
+
+impl Service {
+    /// Reads its files, and takes nothing yet.
+    pub fn open(file: &Path) -> Result<Service> {
+        let config = Config::read(file)?;
+        let read = |path: &Path| {
+            let what = "the server's certificate and its key, in PEM, on the curve P-256";
+            fs::read(path).with_context(|| format!("cannot read {}: clients need {what}", path.display()))
+        };
+        let identity = Identity::from_pem(&read(&config.certificate)?, &read(&config.key)?)
+            .with_context(|| format!("cannot use {} with {}", config.certificate.display(), config.key.display()))?;
+        gateway::WallClock::new(&gateway::Config { time_zone: config.time_zone.clone(), ..Default::default() })?;
+        // It would take the place of a server that has them.
+        ensure!(!gateway_files(&config).is_empty(), "there is no gateway under {}", config.gateways.display());
+        let profile = Profile::load(&config.profile)?;
+        Ok(Service { file: file.to_owned(), config, identity, profile, events: mpsc::channel() })
+    }
+
+    /// Finds every other mistake that can be found without opening a port. Gives the number of gateways.
+    pub fn check(&self) -> Result<usize> {
+        gateway_files(&self.config).iter().try_fold(0, |count, file| gateway::Config::check(file).map(|_| count + 1))
+    }
+
+    /// Calling the result makes [`Service::run`] return.
+    pub fn stopper(&self) -> impl Fn() + Clone + Send + use<> {
+        let events = self.events.0.clone();
+        move || drop(events.send(Event::Ended(Ok(()))))
+    }
+
+    /// `announce` is given the address when clients are first served. It fails if another server takes this one's place.
+    pub fn run(self, announce: impl FnOnce(SocketAddr)) -> Result<()> {
+        let Service { file, config, identity, profile, events: (tell, events) } = self;
+        let most_files = rlimit::increase_nofile_limit(u64::MAX).map_or(1_024, |most| most as usize);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let clients =
+            Builder::new_multi_thread().worker_threads(cores.min(8)).thread_name("clients").enable_all().build()?;
+        // Whatever could fail comes before the seat is taken from a server that works.
+        let seat = Seat::open(&config.data)?;
+        let socket = bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+        let listener: TcpListener = clients.block_on(async { socket.listen(BACKLOG) })?;
+        let shared = Arc::new(Shared::new(config.clone()));
+        shared.server.fleet().configure(config.settings())?;
+        let mut pool = Pool::new(shared.clone(), config, (cores / 2).clamp(1, 4))?;
+
+        let (registrar, requests) = mpsc::sync_channel(MOST_WAITING_ENROLMENTS);
+        let mut keepers = Registrar::new(shared.clone(), Client::new(profile), seat);
+        std::thread::Builder::new().name("registrar".into()).spawn(move || {
+            let seated =
+                keepers.take_the_seat().map(|has_a_predecessor| tell.send(Event::Seated { has_a_predecessor }));
+            let Err(error) = seated.and_then(|_| keepers.run(&requests));
+            drop(tell.send(Event::Ended(Err(error))));
+        })?;
+
+        let (watchdog, mut mistake) = (Watchdog::start()?, None);
+        let (mut opening, mut opens) = (Some((listener, identity, registrar, announce)), None);
+        let outcome = loop {
+            match events.recv_timeout(CHORES_PERIOD) {
+                Ok(Event::Ended(outcome)) => break outcome,
+                Ok(Event::Seated { has_a_predecessor }) => {
+                    pool.follow_the_folder();
+                    opens = Some(Instant::now() + if has_a_predecessor { HANDOVER } else { Duration::ZERO });
+                }
+                Err(_) if opens.is_some() => pool.follow_the_folder(),
+                Err(_) => {}
+            }
+            if let Some((listener, identity, registrar, announce)) =
+                opening.take_if(|_| opens.is_some_and(|at| at <= Instant::now()))
+            {
+                announce(listener.local_addr()?);
+                let spare = most_files.saturating_sub(OTHER_FILES + 2 * FILES_FOR_A_GATEWAY * pool.len());
+                let limits =
+                    Limits { connections: spare.clamp(64, Limits::default().connections), ..Limits::default() };
+                let reception = Reception { shared: shared.clone(), registrar };
+                clients.spawn(shared.server.clone().serve(listener, identity, limits, reception));
+            }
+            follow_the_file(&file, &shared, &mut mistake);
+            if pool.have_all_turned() {
+                watchdog.note_turn();
+            }
+        };
+        drop(watchdog);
+        // Clients keep the controls that they have, until those end.
+        clients.shutdown_background();
+        outcome.map(|()| pool.stop())
+    }
+}
+
+fn bind(address: SocketAddr) -> std::io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address).map(|()| socket)
+}
+
+/// With a mistake in it, the settings stay as they were.
+fn follow_the_file(file: &Path, shared: &Shared, logged: &mut Option<String>) {
+    let apply = |config: Config| {
+        shared.server.fleet().configure(config.settings())?;
+        *locked(&shared.config) = config;
+        Ok(())
+    };
+    let mistake = Config::read(file).and_then(apply).err().map(|error| format!("{error:#}"));
+    if let Some(mistake) = mistake.as_ref().filter(|_| mistake != *logged) {
+        tracing::error!("{mistake}");
+    }
+    *logged = mistake;
+}

@@ -1,0 +1,84 @@
+//! What the clients' threads, the gateways' and the registrar have in common.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+
+use poletop_edge::gateway::Waker;
+use poletop_sep2::{Clock, Enrolment, Lfdi, Report, Server, Unsaved, Utility};
+use tokio::sync::oneshot;
+
+use crate::config::Config;
+use crate::directory::Directory;
+use crate::tenure::Tenure;
+
+/// For one gateway, which takes them each second at least. One that is kept quiet does not.
+const MOST_WAITING_REPORTS: usize = 20_000;
+
+pub struct Shared {
+    pub server: Server,
+    pub tenure: Tenure,
+    pub config: Mutex<Config>,
+    /// It is replaced only under the fleet's lock, so whoever holds that sees the two agree.
+    pub directory: Mutex<Arc<Directory>>,
+    /// By the name of each gateway that is running.
+    pub inboxes: Mutex<HashMap<Arc<str>, Arc<Inbox>>>,
+}
+
+pub struct Inbox {
+    pub reports: Mutex<Vec<(Lfdi, Report)>>,
+    pub waker: Arc<Waker>,
+}
+
+pub type Request = (Enrolment, oneshot::Sender<Result<(), Unsaved>>);
+
+/// Takes what clients send.
+pub struct Reception {
+    pub shared: Arc<Shared>,
+    pub registrar: mpsc::SyncSender<Request>,
+}
+
+pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
+}
+
+impl Shared {
+    pub fn new(config: Config) -> Shared {
+        // That clock keeps step with the calendar, as clients' do, and no step of the calendar moves it.
+        let server = Server::new(Clock::new(poletop_drivers::now));
+        let (directory, inboxes) = (Mutex::default(), Mutex::default());
+        Shared { server, tenure: Tenure::new(), config: Mutex::new(config), directory, inboxes }
+    }
+
+    pub fn directory(&self) -> Arc<Directory> {
+        locked(&self.directory).clone()
+    }
+}
+
+impl Utility for Reception {
+    async fn save(&self, enrolment: Enrolment) -> Result<(), Unsaved> {
+        let (answer, answered) = oneshot::channel();
+        self.registrar.try_send((enrolment, answer)).map_err(|_| Unsaved::Unavailable)?;
+        answered.await.unwrap_or(Err(Unsaved::Unavailable))
+    }
+
+    fn is_in_service(&self) -> bool {
+        self.shared.tenure.is_held(poletop_edge::now())
+    }
+
+    fn report(&self, device: Lfdi, report: Report) {
+        let directory = self.shared.directory();
+        let inbox =
+            directory.by_lfdi.get(&device).and_then(|it| locked(&self.shared.inboxes).get(&it.gateway).cloned());
+        let Some(inbox) = inbox else { return };
+        // A response changes no setpoint, and there are ten times as many of those.
+        let may_be_news = !matches!(report, Report::Response { .. });
+        let mut reports = locked(&inbox.reports);
+        if reports.len() < MOST_WAITING_REPORTS {
+            reports.push((device, report));
+        }
+        drop(reports);
+        if may_be_news {
+            drop(inbox.waker.wake());
+        }
+    }
+}
