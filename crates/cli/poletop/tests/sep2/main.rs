@@ -42,8 +42,9 @@ fn a_home_is_enrolled_and_curtailed_by_readings_of_their_true_age_and_left_on_it
     assert!(!why.contains("export_limit of h1 is 2"), "{why}");
     home.post(VOLTS, 253, unix_s() - 100);
     home.wait_for(2_000);
-    let why = rig.says("why h1");
-    assert!(why.contains("export_limit of h1 is 2") && why.contains("1.1"), "{why}");
+    // A keeper gives one answer to all who ask within a moment.
+    let why = eventually(|| Some(rig.says("why h1")).filter(|why| why.contains("export_limit of h1 is 2")));
+    assert!(why.contains("V = 1.1"), "{why}");
 
     KEEPERS.into_iter().for_each(|keeper| rig.kill(keeper));
     let died = unix_s();
