@@ -174,7 +174,7 @@ impl Computation {
         let strayed_without =
             views.iter().map(|it| it.strayed_without()).fold(above.map_or(0, |it| it.strays.unreached), u32::max);
         let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
-        let held = views.iter().map(|it| (it.oldest, it.measured())).chain(above.map(|it| (it.oldest, it.measured())));
+        let held = views.iter().map(|it| (it.oldest, it.measured)).chain(above.map(|it| (it.oldest, it.measured())));
         let measured = held.filter(|(dated, measured)| measured < dated).map(|it| it.1).fold(oldest, Instant::min);
         Basis {
             id,

@@ -36,6 +36,11 @@ impl Below {
         Below::new(Kind::Devices, &Vec::from_iter(duty.inputs.iter().map(|it| (it.lane, it.is_timed))), 0)
     }
 
+    /// A part with no gateways below it has none, however old its frame is.
+    pub fn has_readings(&self) -> bool {
+        self.gateways > 0 || self.kind == Kind::Devices
+    }
+
     /// `sent` has the lane of each thing that it sends, and whether that is timed.
     fn new(kind: Kind, sent: &[(Lane, bool)], gateways: u32) -> Below {
         let lanes = sent.iter().fold(0, |bits, &(lane, _)| bits | 1 << lane);

@@ -58,7 +58,7 @@ impl Computation {
             left_for: view.left_for(),
             rewired_after: view.rewired_after(),
             shares_rows: view.shares_rows(),
-            held_ms: Frame::held(view.oldest - view.measured()),
+            held_ms: Frame::held(view.oldest - view.measured),
             news: view.news,
             moves: view.moves,
             made,

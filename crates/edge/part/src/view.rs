@@ -34,6 +34,8 @@ pub struct View {
     pub frames: Vec<Option<Received>>,
     /// When the oldest reading behind them was taken. Absence is dated like a reading.
     pub oldest: Instant,
+    /// The earliest [`Frame::measured`] of those readings.
+    pub(crate) measured: Instant,
     pub coverage: Coverage,
     /// Whether it lacks a frame that it was given, because no readings could have made that.
     pub(crate) has_refused: bool,
@@ -101,10 +103,12 @@ impl View {
             let lacks = u32::from(missing > 0) << (place % 32);
             coverage = coverage.and(Coverage { missing, lacks, unreached, ..said });
         }
-        let oldest = frames.iter().flatten().map(|heard| heard.frame.oldest).fold(now, Instant::min);
+        let dated = frames.iter().zip(below).filter(|(_, it)| it.has_readings()).flat_map(|(heard, _)| heard);
+        let oldest = dated.clone().map(|heard| heard.frame.oldest).fold(now, Instant::min);
+        let measured = dated.map(|heard| heard.frame.measured()).fold(oldest, Instant::min);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
         let moves = frames.iter().flatten().map(|heard| heard.frame.moves).fold(0, u16::wrapping_add);
-        View { frames, oldest, coverage, has_refused, news, moves, depth, proof, departed, cuts }
+        View { frames, oldest, measured, coverage, has_refused, news, moves, depth, proof, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its
@@ -147,11 +151,6 @@ impl View {
     /// The latest [`Frame::restarted`] of its frames.
     pub(crate) fn restarted_at(&self) -> Option<Instant> {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.restarted_at()).max()
-    }
-
-    /// The earliest [`Frame::measured`] of its frames.
-    pub(crate) fn measured(&self) -> Instant {
-        self.frames.iter().flatten().map(|heard| heard.frame.measured()).fold(self.oldest, Instant::min)
     }
 
     pub(crate) fn shares_rows(&self) -> bool {

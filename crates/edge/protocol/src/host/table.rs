@@ -25,7 +25,7 @@ pub struct Gist {
 pub struct Table {
     /// By *place*: the parts below come first, and then the gateways.
     rows: Vec<Row>,
-    /// Of each frame that has not been given up.
+    /// Of each frame that has not been given up, and [has readings](Table::has_readings).
     oldest: Earliest,
     /// The lane of the readings that stop here.
     lane: Lane,
@@ -112,6 +112,11 @@ impl Table {
             Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here, route, unproved, changed: now };
         table.wait_if_empty(now);
         table
+    }
+
+    /// A part with no gateways below it has none. It is in the tree only to be told the rows of a view.
+    pub fn has_readings(&self, place: usize) -> bool {
+        self.rows[place].gateways > 0
     }
 
     pub fn held(&self, place: usize) -> Option<&Heard> {
@@ -218,7 +223,7 @@ impl Table {
 
     /// A host that has lost every child has more likely been cut off. So when one is heard again, it waits for the rest.
     pub fn wait_if_empty(&mut self, now: Instant) {
-        if self.oldest.time() == Instant::NEVER {
+        if self.oldest.time() == Instant::NEVER && self.frames().all(|held| held.is_none()) {
             (0..self.rows.len()).for_each(|place| self.wait_for(place, now));
         }
     }
@@ -313,8 +318,9 @@ impl Table {
     }
 
     fn put(&mut self, place: usize, held: Option<Heard>, carrier: Option<NodeId>) {
-        self.oldest.set(place, held.as_ref().map_or(Instant::NEVER, |held| held.frame.oldest));
         let row = &mut self.rows[place];
+        let dated = held.as_ref().filter(|_| row.gateways > 0);
+        self.oldest.set(place, dated.map_or(Instant::NEVER, |held| held.frame.oldest));
         self.missing = self.missing.wrapping_sub(row.missing());
         (row.held, row.carrier) = (held, carrier);
         self.missing = self.missing.wrapping_add(row.missing());

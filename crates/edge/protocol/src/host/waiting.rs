@@ -125,6 +125,8 @@ impl Host {
     /// From when the child is missing, unless it is heard of first.
     fn missing_from(&self, place: usize) -> Instant {
         let too_old = match self.table.held(place) {
+            // It ages no lease, and no answer has to wait for its next frame.
+            Some(held) if !self.table.has_readings(place) => return held.frame.oldest + self.lease(),
             // Some output has asked again and again for younger readings, and cannot move until it has them.
             Some(held) if held.frame.oldest < self.awaits_since && self.awaits - self.awaits_since >= LEAST_LIMIT => {
                 self.awaits.min(held.frame.oldest + self.rhythm.limit)
