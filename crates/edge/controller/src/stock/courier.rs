@@ -64,6 +64,8 @@ pub struct Courier {
     offers: BTreeMap<NodeId, Vec<Offer>>,
     questions: BTreeMap<NodeId, Vec<Offer>>,
     outbox: BTreeMap<NodeId, Vec<Parcel>>,
+    /// Those in the outbox that have asked for their slices.
+    askers: BTreeSet<NodeId>,
     /// The peer at which the last turn had to stop.
     stopped_at: Option<NodeId>,
 }
@@ -93,7 +95,10 @@ impl Courier {
             match self.granted.get(&(to, version(&parcel.slice))).filter(|(_, until)| now < *until) {
                 Some((said, _)) if parcel.is_kept_by(to) => self.offer(to, parcel.offer(said.is_coming)),
                 Some(_) => {}
-                None => self.push(to, parcel),
+                None => {
+                    self.askers.insert(to);
+                    self.push(to, parcel);
+                }
             }
         }
     }
@@ -138,12 +143,17 @@ impl Courier {
             for parcel in &mut parcels {
                 parcel.age = ages.of(version(&parcel.slice), out.now);
             }
-            sent += parcels.iter().map(|it| it.slice.body.len() + it.slice.seal.len()).sum::<usize>();
+            let total = parcels.iter().map(|it| it.slice.body.len() + it.slice.seal.len()).sum::<usize>();
+            sent += total;
+            // One that has to ask has usually just started, and so has no stream. A few small slices do not wait for one.
+            let is_in_datagrams = self.askers.remove(&to) && total <= BATCH_BYTES;
+            let most = if is_in_datagrams { DATAGRAM_BYTES - 1 } else { BATCH_BYTES };
+            let size = |it: &Parcel| if is_in_datagrams { encode(it).len() } else { it.slice.body.len() };
             parcels.sort_by_key(|it| (it.slice.label.site != to.home_site(), it.slice.body.len()));
             let mut bytes = 0;
             for batch in parcels.chunk_by(|this, next| {
-                bytes += this.slice.body.len();
-                bytes + next.slice.body.len() <= BATCH_BYTES || std::mem::take(&mut bytes) == 0
+                bytes += size(this);
+                bytes + size(next) <= most || std::mem::take(&mut bytes) == 0
             }) {
                 self.send_batch(to, batch, out);
             }
