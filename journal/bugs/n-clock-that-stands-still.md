@@ -74,7 +74,19 @@ since the draw had stopped failing before the fix. The test is `a_loss_is_not_cl
 The shrunken seeds 79001109 and 79002234 stretched a lease in 2 and 10 draws of 40, and 119000264 in 2 of 24. Now none does. It costs nothing, and has a case in `a_datagram_that_is_held_up_looks_no_younger_once_two_other_peers_have_shown_a_loss_of_time`.
 
 In one draw of 30000012 a host lost 225 ms on harsh links. A gateway's datagram from just after took 1.3 s, and was dated 221 ms too late, which stretched a lease by 185 ms.
-Later datagrams had overtaken it. By our reading their lag had cleared the allowance for the loss, since that takes a link to hold nothing up for over a second. That is not fixed.
+Later datagrams had overtaken it. By our reading their lag had cleared the allowance for the loss, since that takes a link to hold nothing up for over a second.
+That draw is gone, and a story that was written by hand from those times passed with no fix. So two clocks were played against each other at random, with a fifth of their datagrams held back for up to 1.5 s.
+That showed two ways in which an overtaken datagram misleads. It may need an allowance that a later one has cleared, so it is now dated no later than that one, less the time between them on the sender's clock.
+And it may be from before the loss, so that its own lag of 0 cleared the allowance **for good**. Its lag is now ignored. Neither needs a word from the peer or a new duration.
+
+| delay and loss, ms | datagrams that looked younger over 1.5 s after the loss, in 2,000 runs | with both rules |
+| --- | --- | --- |
+| 100 to 200, and 150 | 117 | 0 |
+| 100 to 200, and 225 | 79 | 0 |
+| 100, and 150 | 904 | 0 |
+| 20 to 30, and 50 | 9 | 0 |
+
+Counting only overtaken datagrams, at any time, the first rule by itself took the second row from 43 to 7, and the third from 208 to 131. The test is `once_a_loss_has_shown_no_datagram_looks_younger_however_they_overtake_each_other`.
 
 Two others were put down to the limit below. In draw 25 of 41200041, a pause of 88 ms and datagrams that took 135 and 495 ms stretched a lease by 33 ms. In 51302377, a pause of 140 ms and datagrams that took 0.7 to 2.6 s stretched one by 103 ms.
 
