@@ -132,6 +132,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Compiling in processes of its own](compiler-processes.md) | Yes |
 | [A keeper that does not grow with age](bounded-history.md) | Yes |
 | [Keepers on slow links](keeper-links.md) | In part: see [bounded-history](bounded-history.md) |
+| [A founding takes fewer trips](a-quicker-founding.md) | Yes |
 | [A queue of changes, and a keeper's memory](saves.md) | In part: see [compiler-processes](compiler-processes.md) |
 | [Stored formats: numbers, frozen readers and fixtures](stored-formats.md) | In part: see [freezing-format-4](freezing-format-4.md) |
 | [Format 5, and the end of going back](freezing-format-4.md) | Yes |

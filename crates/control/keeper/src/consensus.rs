@@ -110,7 +110,7 @@ impl Keeper {
 
     /// Once enough members are heard to have no leader, the one with the best log stands at once, and the others give it
     /// a whole timeout. After a partition their timers are in no order, and would often split the vote.
-    fn hasten_election(&mut self) {
+    pub(crate) fn hasten_election(&mut self) {
         if self.awaits_a_winner() {
             return;
         }
@@ -216,6 +216,13 @@ impl Keeper {
 
     /// `time` is the sender's.
     fn step_raft(&mut self, from: NodeId, time: Duration, mut message: Message) {
+        if let Some(append) = take_append(&mut message) {
+            self.step_raft(from, time, message);
+            // Without the snapshot it would only be rejected.
+            return if self.raft.raft.raft_log.last_index() >= append.index {
+                self.step_raft(from, time, append)
+            };
+        }
         let sender = Incarnation(message.from);
         skip_committed(&mut message, self.raft.raft.raft_log.committed);
         let from_leader =
@@ -341,6 +348,15 @@ fn apply(ledger: &mut Ledger, entry: &Entry) -> Applied {
     let applied = Applied { change: conf_change(&ledger.seats, &step), is_loss: matches!(step, Step::Lose { .. }) };
     ledger.apply(entry.term, entry.index, step);
     applied
+}
+
+/// The entries that came with a snapshot, as the message that Raft would have sent next.
+fn take_append(message: &mut Message) -> Option<Message> {
+    let is_both = message.msg_type == MessageType::MsgSnapshot && !message.entries.is_empty();
+    let snapshot = message.snapshot.as_ref().filter(|_| is_both)?.get_metadata();
+    let (index, log_term, Message { from, to, term, .. }) = (snapshot.index, snapshot.term, &*message);
+    let append = Message { from: *from, to: *to, term: *term, index, log_term, commit: index, ..Message::default() };
+    Some(Message { msg_type: MessageType::MsgAppend, entries: message.take_entries(), ..append })
 }
 
 /// Raft ignores a whole message that begins before what is committed, as a batch does if copies of its first entries

@@ -43,6 +43,8 @@ pub struct Founding {
     /// Pledged before the second round began, and not yet heard in it.
     unconfirmed: BTreeSet<NodeId>,
     confirmed: BTreeSet<NodeId>,
+    /// The board's last question from before the second round. No later era had begun by then, so this log has all that was saved.
+    question: Option<u64>,
 }
 
 impl Keeper {
@@ -159,7 +161,8 @@ impl Keeper {
         let era = self.reports().map(|(_, report)| report.promised).fold(self.promised, u64::max).saturating_add(1);
         self.pledge(self.me, None, era, AfterWrite::Nothing);
         let (pledges, unconfirmed, confirmed) = Default::default();
-        self.founding = Some(Founding { began: self.now, round: 0, pledges, unconfirmed, confirmed });
+        self.founding = Some(Founding { began: self.now, round: 0, pledges, unconfirmed, confirmed, question: None });
+        self.has_news_of_the_others = true;
     }
 
     /// With no founder named, to its own new incarnation.
@@ -236,7 +239,7 @@ impl Keeper {
         let has_pledges = founding.round == 0 && are_enough(&|keeper| founding.pledges.contains_key(keeper));
         let is_confirmed = are_enough(&|keeper| founding.confirmed.contains(keeper));
         if let Some(founding) = self.founding.as_mut().filter(|_| has_pledges) {
-            founding.round = self.random.u64(1..);
+            (founding.round, founding.question) = (self.random.u64(1..), self.desk.last_question());
             founding.unconfirmed = founding.pledges.keys().copied().collect();
             self.ask_around();
         } else if is_confirmed {
@@ -291,5 +294,9 @@ impl Keeper {
         self.raft.raft.bcast_append();
         self.disk.compact_next();
         self.desk.forget_plan();
+        self.notice_leadership();
+        if let Some(question) = founding.question.filter(|_| !self.lacks_what_was_seen()) {
+            self.begin_vouching(question);
+        }
     }
 }

@@ -135,6 +135,8 @@ pub struct Keeper {
     /// The last moment at which it heard too few keepers for an election.
     outnumbered_at: Instant,
     next_ask: Instant,
+    /// Whether a report has come, or its own standing has changed, since it last looked for a way to a leader.
+    has_news_of_the_others: bool,
     /// The highest revision that any controller is known to have seen.
     seen: Revision,
     /// The same, of the controller on this board alone.
@@ -221,6 +223,7 @@ impl Keeper {
             content_at: now,
             outnumbered_at: now,
             next_ask: now,
+            has_news_of_the_others: false,
             seen: Revision(0),
             seen_here: Revision(0),
             recalled: Recalled::default(),
@@ -302,6 +305,8 @@ impl Keeper {
             } else if now >= self.next_tick {
                 self.next_tick = now + TICK;
                 self.tick();
+            } else if std::mem::take(&mut self.has_news_of_the_others) {
+                self.seek_a_leader();
             } else if !self.reseat() && !self.serve() {
                 return (!self.is_dormant()).then_some(self.next_tick);
             }
@@ -324,6 +329,15 @@ impl Keeper {
         self.tell_what_is_set_aside();
         self.tick_disk();
         if !self.is_paused() {
+            self.tick_asking();
+            self.tick_founding();
+        }
+    }
+
+    /// Each step towards a leader is taken as soon as it can be, since there are many in a row.
+    fn seek_a_leader(&mut self) {
+        if !self.has_leader() {
+            self.hasten_election();
             self.tick_asking();
             self.tick_founding();
         }

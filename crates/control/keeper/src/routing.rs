@@ -69,7 +69,7 @@ impl Keeper {
     }
 
     /// Whether anything has lately come on the direct link from this keeper.
-    fn hears(&self, keeper: NodeId) -> bool {
+    pub(crate) fn hears(&self, keeper: NodeId) -> bool {
         self.peers.get(&keeper).is_some_and(|peer| self.is_within(peer.heard_at, SILENCE))
     }
 

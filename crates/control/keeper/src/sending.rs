@@ -21,10 +21,13 @@ impl Keeper {
         let Some(to) = self.address_of(Incarnation(message.to)) else { return };
         let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
         let (receiver, mut load) = (Incarnation(message.to), Load::default());
+        let with_entries =
+            is_snapshot.then(|| Message { entries: self.entries_after_a_snapshot().into(), ..message.clone() });
+        let message = with_entries.as_ref().unwrap_or(message);
         let mut bytes = message.entries.iter().map(|entry| entry.context.len()).sum();
         if is_snapshot && self.ledger().content.model().is_none() {
             load.ledger = self.ledger().encode();
-            bytes = load.ledger.len();
+            bytes += load.ledger.len();
         } else if is_snapshot {
             bytes = PACKET_BYTES + self.disk.bytes.max(1);
         }
@@ -37,20 +40,33 @@ impl Keeper {
         }
         self.tick_parcels();
         if self.parcels.is_carrying_to(to) {
-            self.ask_if_it_has(message);
+            if !is_snapshot {
+                self.ask_if_it_has(message);
+            }
             self.hold_back(receiver);
         } else {
             self.send_parcel(to, message, bytes);
         }
     }
 
+    /// Raft would send these a round trip later, and an era can save nothing until its first entry is committed.
+    fn entries_after_a_snapshot(&self) -> Vec<raft::eraftpb::Entry> {
+        let mut bytes = 0;
+        let fits = |entry: &&raft::eraftpb::Entry| {
+            bytes += entry.context.len();
+            bytes <= PACKET_BYTES
+        };
+        self.raft.store().unapplied().take_while(fits).cloned().collect()
+    }
+
     fn send_parcel(&mut self, to: NodeId, message: &Message, bytes: usize) {
         let Some(head) = RaftMessage::new(message, self.clock.time, Load::default()) else { return };
         let (entries, tip, parcel) = (message.entries.to_vec(), self.ledger().tip, self.random.u64(..));
-        let ledger = entries.is_empty().then(|| self.ledger().clone());
+        let ledger = (message.msg_type == MessageType::MsgSnapshot).then(|| self.ledger().clone());
         let models = if ledger.is_some() { self.models_of(to, head.to) } else { Vec::new() };
         let last = entries.last().map_or(tip, |last| Tip { term: last.term, index: last.index, ..tip });
-        let contents = Contents { last, first_index: entries.first().map(|first| first.index), models: models.clone() };
+        let first_index = entries.first().filter(|_| ledger.is_none()).map(|first| first.index);
+        let contents = Contents { last, first_index, models: models.clone() };
         let packed = self.parcels.begin(to, parcel, head.to, contents);
         let load = move || Load {
             entries: entries.iter().map(Entry::from).collect(),

@@ -10,7 +10,7 @@ use crate::ledger::{Incarnation, Seat, Tip};
 use crate::seating::Outside;
 use crate::wire::{Body, Question, Report, Standing};
 
-const ASK_EVERY: Duration = Duration::from_millis(500);
+pub const ASK_EVERY: Duration = Duration::from_millis(500);
 /// Longer than elections take, even on mesh radio.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// A keeper that has not been heard for this long is taken to be away.
@@ -121,9 +121,15 @@ impl Keeper {
             self.next_ask = self.now + 2 * ASK_EVERY;
             self.call_the_silent();
             self.ask(self.successors());
-        } else if !self.has_leader() && !self.is_dormant() {
+        } else if !self.has_leader() && !self.is_dormant() && !self.awaits_its_founder() {
             self.ask_around();
         }
+    }
+
+    /// It could do nothing with the others' answers, and they would crowd the founder's link.
+    fn awaits_its_founder(&self) -> bool {
+        let founder = self.outside.as_ref().and_then(|outside| outside.pledged_to);
+        founder.is_some_and(|founder| founder != self.me && self.hears(founder))
     }
 
     pub(crate) fn ask_around(&mut self) {
@@ -160,6 +166,7 @@ impl Keeper {
     pub(crate) fn receive_ask(&mut self, from: NodeId, question: Question, report: Report) {
         let calls_for_pledge = report.standing == Standing::Pledged { founder: report.incarnation };
         self.peers.entry(from).or_default().report = Some((self.now, report.clone()));
+        self.has_news_of_the_others = true;
         if calls_for_pledge && self.consider_pledge(from, question, &report) {
             return;
         }
@@ -189,5 +196,6 @@ impl Keeper {
             self.count_pledge(from, round, &report);
         }
         self.peers.entry(from).or_default().report = Some((self.now, report));
+        self.has_news_of_the_others = true;
     }
 }

@@ -31,6 +31,13 @@ pub struct Reads {
     before_office: Option<u64>,
 }
 
+impl super::Desk {
+    /// The last that the board has asked while this keeper did not lead.
+    pub fn last_question(&self) -> Option<u64> {
+        self.reads.before_office
+    }
+}
+
 impl Keeper {
     /// Asks for the ledger. [`Action::Read`] brings one that holds every change saved before this call.
     pub fn read(&mut self, ticket: Ticket) {

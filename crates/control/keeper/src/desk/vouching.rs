@@ -14,7 +14,7 @@ const MOST_WAITING: usize = 8;
 pub type Vouching = Vec<(u64, Version)>;
 
 impl Keeper {
-    pub(super) fn begin_vouching(&mut self, question: u64) {
+    pub(crate) fn begin_vouching(&mut self, question: u64) {
         let saved = Version { revision: self.ledger().content.planned, number: self.ledger().numbering.number };
         self.desk.vouching.truncate(MOST_WAITING - 1);
         self.desk.vouching.push((question, saved));

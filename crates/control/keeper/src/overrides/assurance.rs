@@ -12,7 +12,7 @@ use poletop_plan::overrides::STOP;
 use serde::{Deserialize, Serialize};
 
 use crate::Keeper;
-use crate::standing::SILENCE;
+use crate::standing::{ASK_EVERY, SILENCE};
 use crate::wire::Body;
 
 /// A keeper that does not answer is waited for this long. By then the controllers have brought any stop that it passed on to
@@ -33,6 +33,7 @@ struct Inquiry {
     number: u64,
     began: Instant,
     ticked: Instant,
+    next_ask: Instant,
     /// Those that have said that they have no unsaved stop.
     cleared: BTreeSet<NodeId>,
 }
@@ -66,13 +67,23 @@ impl Keeper {
 
     pub(super) fn inquire_about_stops(&mut self) {
         let (now, term) = (self.now, self.raft.raft.term);
-        let inquiry = match self.overrides.assurance.inquiry.take() {
+        let mut inquiry = match self.overrides.assurance.inquiry.take() {
             _ if !self.is_leader() => return,
             Some(inquiry) if inquiry.is_unbroken(term, now) => Inquiry { ticked: now, ..inquiry },
-            _ => Inquiry { term, number: self.random.u64(..), began: now, ticked: now, cleared: BTreeSet::new() },
+            _ => Inquiry {
+                term,
+                number: self.random.u64(..),
+                began: now,
+                ticked: now,
+                next_ask: now,
+                cleared: BTreeSet::new(),
+            },
         };
-        for keeper in self.awaited_by(&inquiry).into_keys() {
-            self.send(keeper, Body::AnyStops(inquiry.number));
+        if now >= inquiry.next_ask {
+            inquiry.next_ask = now + ASK_EVERY;
+            for keeper in self.awaited_by(&inquiry).into_keys() {
+                self.send(keeper, Body::AnyStops(inquiry.number));
+            }
         }
         self.overrides.assurance.inquiry = Some(inquiry);
     }

@@ -9,7 +9,7 @@ use poletop_plan::{Memory, Unread};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Content, Incarnation, Ledger, Step};
+use crate::ledger::{Content, Incarnation, Ledger, Step, Tip};
 use crate::log::snapshot_of;
 
 /// The kinds that travel. Proposals and reads are made only at the leader.
@@ -87,18 +87,20 @@ impl RaftMessage {
         let mut snapshot = None;
         let sensible = (1..HUGE).contains(&self.term) && self.index < HUGE && self.from != self.to;
         let in_term = |term| (1..=self.term).contains(&term);
+        let follow_on = |last: u64| {
+            let mut entries = self.load.entries.iter().zip(last + 1..);
+            entries.all(|(entry, index)| entry.index == index && in_term(entry.term))
+        };
         let fits = match msg_type {
             _ if !sensible => false,
-            MessageType::MsgAppend => {
-                let mut entries = self.load.entries.iter().zip(self.index + 1..);
-                in_term(self.log_term) && entries.all(|(entry, index)| entry.index == index && in_term(entry.term))
-            }
+            MessageType::MsgAppend => in_term(self.log_term) && follow_on(self.index),
             MessageType::MsgAppendResponse => self.index.max(self.reject_hint.unwrap_or(0)) <= last_index,
             MessageType::MsgHeartbeat => self.commit <= last_index,
             MessageType::MsgSnapshot => {
                 let ledger = Ledger::decode_with(&self.load.ledger, own)?;
                 snapshot = Some(snapshot_of(&ledger, ledger.encode()));
-                ledger.seats.are_valid() && in_term(ledger.tip.term) && (1..HUGE).contains(&ledger.tip.index)
+                let Tip { term, index, .. } = ledger.tip;
+                ledger.seats.are_valid() && in_term(term) && (1..HUGE).contains(&index) && follow_on(index)
             }
             _ => true,
         };

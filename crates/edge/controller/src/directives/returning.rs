@@ -25,8 +25,8 @@ const SILENCE: Duration = LONGEST_ASKING_GAP.saturating_add(ASKING_GAP.saturatin
 const QUESTIONS_FOR_DEPOTS: usize = 2;
 /// So it does after this many, if they answer and reach no leader.
 const QUESTIONS_FOR_LEADERLESS_DEPOTS: usize = 8;
-/// Of one asker's. Beyond so many, its latest takes the place of the one before.
-const MOST_OPEN_QUESTIONS: usize = 4;
+/// Of one asker's. Beyond so many, its latest takes the place of the one before, and waits for a later word of the leader's than it need.
+const MOST_OPEN_QUESTIONS: usize = 32;
 /// A gateway is told at once what the leader said, if it said that in reply to a question of no longer ago than this.
 const VOUCHED_FOR: Duration = Duration::from_secs(1);
 
@@ -143,12 +143,13 @@ impl Returning {
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| out.now - at < SILENCE);
         let (is_put_off, is_leaderless) =
             (is_recent(self.put_off), is_recent(self.leaderless) || stock.sources.is_depot());
-        let (mut must_ask, mut must_ask_upstream) = (false, false);
+        // Two boards may each be upstream of the other. If one's question made the other ask it a new one, that would never end.
+        let (mut must_ask, mut for_upstream) = (false, None);
         for (&id, asker) in self.askers.iter_mut().filter(|(_, asker)| !asker.open.is_empty()) {
             let known = if asker.is_below { self.reply.0 } else { self.led.0 };
             let due = asker.open.partition_point(|&(_, ours)| ours <= known);
             must_ask |= due < asker.open.len();
-            must_ask_upstream |= due < asker.open.len() && asker.is_below;
+            for_upstream = for_upstream.max(asker.open[due..].last().filter(|_| asker.is_below).map(|&(_, ours)| ours));
             if due > 0 {
                 (asker.settled, asker.needs_word) = (asker.open[due - 1], false);
                 asker.open.drain(..due);
@@ -170,7 +171,7 @@ impl Returning {
                 out.links.send(id, if is_put_off { CatchingUp::Wait } else { CatchingUp::NoLeader }.into());
             }
         }
-        if !must_ask_upstream {
+        if for_upstream.is_none() {
             self.unanswered = 0;
         }
         if must_ask {
@@ -180,8 +181,8 @@ impl Returning {
                 self.asked.retain(|&other, &mut at| other == question || out.now - at < VOUCHED_FOR);
                 self.asked.entry(question).or_insert(out.now);
                 out.actions.push_back(Action::FromTheField(FromTheField::Question(question)));
-                if must_ask_upstream {
-                    self.ask_upstream(question, stock, out);
+                if let Some(needed) = for_upstream {
+                    self.ask_upstream(needed, stock, out);
                 }
             }
             out.wake_by(self.questions.due(ASKING_GAP, &out.links));

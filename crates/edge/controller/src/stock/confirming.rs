@@ -64,8 +64,8 @@ impl Stock {
             if !is_new {
                 self.questions.impatient.insert(from);
             }
-            if let Some(copy) = self.shelf.get(offer.site, offer.revision)
-                && self.sources.all_keepers().0.contains(&from)
+            if self.sources.all_keepers().0.contains(&from)
+                && let Some(copy) = self.shelf.take_a_turn_to_ask(offer.site, offer.revision, out.now)
             {
                 ask_the_hosts(copy, |host| is_new || !copy.holders.contains(&host), &mut self.courier, out);
             }

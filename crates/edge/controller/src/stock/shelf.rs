@@ -21,6 +21,8 @@ const MOST_BEGUN: usize = 64;
 const FILING: Duration = Duration::from_secs(6);
 /// A spare that has not been offered for this long is dropped, once the keepers have given this controller a later slice.
 const SPARE_LIFE: Duration = Duration::from_secs(600);
+/// One keeper's questions are further apart than this, unless links have bunched them.
+const LEAST_ASKING_GAP: Duration = Duration::from_millis(150);
 /// Writing the shelf takes this many times its size in memory.
 const COPIES_TO_WRITE: usize = 3;
 
@@ -46,6 +48,7 @@ pub struct Shelved {
     edition: u64,
     /// The other hosts that have said that it is on their disks.
     pub holders: BTreeSet<NodeId>,
+    asked: Instant,
     /// The plans that can be running only if it has begun. They are read when they are first needed.
     plans: Option<Vec<(TreeName, Revision)>>,
 }
@@ -85,6 +88,13 @@ impl Shelf {
         self.copies.get(&(site, revision))
     }
 
+    /// The copy, unless its hosts have just been asked about it for a keeper. After a start every keeper asks every depot.
+    pub fn take_a_turn_to_ask(&mut self, site: SiteId, revision: Revision, now: Instant) -> Option<&Shelved> {
+        let copy = self.copies.get_mut(&(site, revision)).filter(|copy| now - copy.asked >= LEAST_ASKING_GAP)?;
+        copy.asked = now;
+        Some(copy)
+    }
+
     pub fn newest_pending(&self, site: SiteId) -> Option<&Shelved> {
         self.copies.range(all_of(site)).map(|(_, copy)| copy).rfind(|copy| copy.is_pending())
     }
@@ -110,7 +120,8 @@ impl Shelf {
     pub fn add(&mut self, parcel: Parcel, sealer: KeyId, now: Instant) {
         let (key, is_pending) = (version(&parcel.slice), parcel.pending.is_some());
         let (since, edition, holders) = (now, self.edition + 1, BTreeSet::new());
-        self.copies.insert(key, Shelved { parcel, sealer, since, edition, holders, plans: None });
+        self.copies
+            .insert(key, Shelved { parcel, sealer, since, edition, holders, asked: Instant::LONG_AGO, plans: None });
         self.has_changed = true;
         if !is_pending || self.has_begun(key.1) {
             self.begin_copy(key, now);
