@@ -1,4 +1,4 @@
-"""inverter.py STAND_IN FOLDER: a real py20305 is enrolled, limited, and left on its default control when the server dies."""
+"""inverter.py POLETOP FOLDER: a real py20305 is enrolled, limited, stopped, and left on its default when the cluster dies."""
 
 import itertools
 import json
@@ -10,12 +10,20 @@ from datetime import datetime
 from pathlib import Path
 
 from certificates import Authority, Issued
-from utility import PIN, Utility, write
+from cluster import Cluster, two_controllers, wait_until
 
 # py20305 polls no faster. The lease is the shortest that is allowed with that, so each poll brings a renewal.
-TERMS = {"poll_s": 10, "post_s": 10, "clock_error_s": 2, "lease_s": 26}
-FAILSAFE, FIRST, SECOND = 1500, 3000, 700
-PATIENCE_S = 90
+TERMS = {"poll_s": 10, "post_s": 10, "clock_error_s": 2}
+LEASE_S = 26
+FAILSAFE, FIRST, SECOND = 1500, 3000, 2000
+PIN = 111115
+PROGRAM = f"""lease {LEASE_S} s.
+table home(id; controller) at controller.
+fact order(home; kw: number) at home.
+output export_limit(home; kw: number) at home take min stop 0.
+failsafe export_limit(H, {FAILSAFE / 1000}) if home(H, _).
+export_limit(H, Kw) if order(H, Kw).
+"""
 
 
 class Inverter:
@@ -46,42 +54,36 @@ class Inverter:
         return sum(limit == watts for _, limit in self.limits())
 
 
-def lease_until_applied(utility: Utility, inverter: Inverter, lfdi: str, version: int, watts: int, times: int) -> int:
-    """Renews a limit until so many controls have brought it, and gives the end of the last lease."""
-    deadline = time.monotonic() + PATIENCE_S
-    while True:
-        expires = int(time.time()) + TERMS["lease_s"]
-        if lfdi in utility.devices:
-            utility.order(write(lfdi, "export_limit", version, FAILSAFE, (watts, expires)))
-        if inverter.count(watts) >= times:
-            return expires
-        assert time.monotonic() < deadline, f"it was given {watts} W fewer than {times} times: {inverter.limits()}"
-        time.sleep(0.2)
-
-
-def main(stand_in: Path, folder: Path) -> None:
+def main(poletop: Path, folder: Path) -> None:
     authority = Authority(folder)
-    own, utility = authority.issue("inverter"), Utility(stand_in, authority, TERMS)
-    utility.expect(own.lfdi, "direct", own.lfdi)
-    inverter = Inverter(folder, utility.url, own, authority.root)
-    try:
-        lease_until_applied(utility, inverter, own.lfdi, 1, FIRST, times=3)
-        expires = lease_until_applied(utility, inverter, own.lfdi, 2, SECOND, times=1)
-        utility.stop()
-        time.sleep(expires - time.time())
-    finally:
-        utility.stop()
-        inverter.process.kill()
-        inverter.process.wait()
+    own, server = authority.issue("inverter"), authority.issue("server")
+    home = {"id": "h1", "controller": "s1", "sep2": own.lfdi, **TERMS}
+    (folder / "order.rules").write_text(PROGRAM)
+    with Cluster(poletop, folder, {"controller": two_controllers(), "home": [home]}) as cluster:
+        cluster.install(server.certificate, server.key)
+        cluster.start_controllers()
+        cluster.deploy(folder / "order.rules")
+        inverter = Inverter(folder, f"https://{cluster.start_server()}", own, authority.root)
+        try:
+            cluster.run("put", "order", "home=h1", f"kw={FIRST / 1000}", "--no-wait")
+            wait_until("a limit, and two renewals", lambda: inverter.count(FIRST) >= 3)
+            assert own.lfdi in cluster.run("facts")
+            cluster.run("stop", "--no-wait")
+            wait_until("the stop", lambda: inverter.count(0))
+            cluster.run("put", "order", "home=h1", f"kw={SECOND / 1000}", "--no-wait")
+            cluster.run("lift", "stop", "--yes")
+            wait_until("the second limit", lambda: inverter.count(SECOND))
+            cluster.kill(*cluster.processes)
+            time.sleep(LEASE_S)
+        finally:
+            inverter.process.kill()
+            inverter.process.wait()
 
     limits = list(itertools.dropwhile(lambda limit: limit[1] == FAILSAFE, inverter.limits()))
-    print("Seconds from the end of the last lease, and watts:", [(round(at - expires, 1), w) for at, w in limits])
-    assert [watts for watts, _ in itertools.groupby(watts for _, watts in limits)] == [FIRST, SECOND, FAILSAFE]
-    responses = [report["response"] for report in utility.reports if "response" in report]
-    assert any(each["status"] == 2 and each["values"] == {"export_limit": FIRST} for each in responses), responses
-    assert any("readings" in report for report in utility.reports), utility.reports
-    forms = {report["form"][0] for report in utility.reports if "form" in report}
-    assert forms >= {"capability", "settings", "status"}, forms
+    print(
+        "Seconds from a lease after the cluster died, and watts:", [(round(at - time.time(), 1), w) for at, w in limits]
+    )
+    assert [watts for watts, _ in itertools.groupby(watts for _, watts in limits)] == [FIRST, 0, SECOND, FAILSAFE]
 
 
 if __name__ == "__main__":
