@@ -12,7 +12,7 @@ use crate::edge::{Channel, Dated, Heard, Span, Terms};
 use crate::order::Mark;
 use crate::past::{Picks, Since};
 use crate::timing::TICK;
-use crate::{Frame, Instant};
+use crate::{Frame, Instant, Remote};
 
 /// More of one child's frames, and of all its twins' choices, than a host gets while an answer is on its way.
 const FRAMES_KEPT: usize = 16;
@@ -104,9 +104,9 @@ pub struct Relayed {
 pub struct Choice {
     /// Of the frame that was sent up.
     pub id: u64,
-    /// Of each child's frame, or 0 for none.
-    ids: Vec<u64>,
-    /// Of their whole names, since two of a child's hosts may use one id.
+    /// The [`tag`] of each child's frame, or 0 for none.
+    tags: Vec<u16>,
+    /// Of their whole names.
     #[serde(with = "postcard::fixint::le")]
     digest: u64,
     pub lineup: Lineup,
@@ -119,15 +119,20 @@ fn digest(names: impl Iterator<Item = u64>) -> u64 {
     names.fold(0, |sum, name| sum.rotate_left(1) ^ name)
 }
 
+/// Tells a frame from the others that one child has lately sent, in two bytes. Its id would not, since a site's hosts count at much the same rate.
+fn tag(frame: Remote) -> u16 {
+    (frame.name() % 0x3fff) as u16 + 1
+}
+
 impl Choice {
-    pub fn new(id: u64, frames: impl Iterator<Item = Option<crate::Remote>> + Clone, lineup: Lineup) -> Choice {
-        let ids = frames.clone().map(|frame| frame.map_or(0, |it| it.number)).collect();
-        Choice { id, ids, digest: digest(frames.flatten().map(|it| it.name())), lineup }
+    pub fn new(id: u64, frames: impl Iterator<Item = Option<Remote>> + Clone, lineup: Lineup) -> Choice {
+        let tags = frames.clone().map(|frame| frame.map_or(0, tag)).collect();
+        Choice { id, tags, digest: digest(frames.flatten().map(|it| it.name())), lineup }
     }
 
     /// In words, with any other item as one.
     fn size(&self) -> usize {
-        self.ids.len() + self.lineup.len() + self.lineup.iter().flatten().map(|(_, it)| 1 + it.len()).sum::<usize>()
+        self.tags.len() + self.lineup.len() + self.lineup.iter().flatten().map(|(_, it)| 1 + it.len()).sum::<usize>()
     }
 }
 
@@ -230,10 +235,10 @@ impl Choices {
     /// `None` if the choice, or any frame of it, never came.
     pub fn recall(&self, name: u64) -> Option<(Vec<Option<&Heard>>, &Lineup)> {
         let (_, choice) =
-            self.choices.iter().rfind(|(it, choice)| *it == name && choice.ids.len() == self.frames.len())?;
-        let mut chosen = Vec::with_capacity(choice.ids.len());
-        for (&id, frames) in choice.ids.iter().zip(&self.frames) {
-            chosen.push(if id == 0 { None } else { Some(frames.iter().rfind(|it| it.frame.id == id)?) });
+            self.choices.iter().rfind(|(it, choice)| *it == name && choice.tags.len() == self.frames.len())?;
+        let mut chosen = Vec::with_capacity(choice.tags.len());
+        for (&wanted, frames) in choice.tags.iter().zip(&self.frames) {
+            chosen.push(if wanted == 0 { None } else { Some(frames.iter().rfind(|it| tag(it.remote()) == wanted)?) });
         }
         let names = chosen.iter().flatten().map(|heard| heard.remote().name());
         (digest(names) == choice.digest).then_some((chosen, &choice.lineup))

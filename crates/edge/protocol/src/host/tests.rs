@@ -298,6 +298,17 @@ fn a_twins_choice_is_recalled_only_with_exactly_its_frames() {
 }
 
 #[test]
+fn a_twins_choice_is_recalled_though_two_hosts_of_a_child_have_used_one_id() {
+    let (mut choices, now) = (Choices::new(1), Instant(0));
+    let heard = |host| Heard { host, rank: 0, boot: 1, frame: Arc::new(Frame::empty(5, now)), came: now };
+    for (name, host) in (1..).zip(TWINS) {
+        choices.note_frame(0, &heard(host), TICK);
+        choices.note_choice(name, Choice::new(name, [Some(heard(host).remote())].into_iter(), Lineup::new()));
+    }
+    assert_eq!([1, 2, 3].map(|name| Some(choices.recall(name)?.0[0]?.host)), TWINS.map(Some));
+}
+
+#[test]
 fn endless_news_sends_a_child_little_over_an_answer_a_tick_and_the_last_is_sent() {
     let mut rig = Rig::new();
     for turn in 1..=3_000 {
