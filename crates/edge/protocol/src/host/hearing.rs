@@ -52,12 +52,9 @@ impl Host {
         let last = self.table.held(place).filter(|held| held.host == sender.id).map(|held| held.frame.clone());
         if let Some(dated) = note.frame
             && self.merge(at, sender.boot, dated.arrive(sender), None, favour, now)
+            && (up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK)
         {
-            if up.is_chosen || up.kind == Kind::News || self.oldest_of(place) - before > 3 * TICK {
-                self.outbox.add(place, now);
-            } else if up.kind == Kind::Reply {
-                self.outbox.replies.insert(place);
-            }
+            self.outbox.add(place, now);
         }
         // Its frame may be no better than the one that is held, but the twins must learn that it has grown calm.
         if up.is_chosen && self.callers[at].due > self.places[place].due + 2 * TICK {

@@ -139,40 +139,55 @@ impl Choice {
 /// Which frames a host has yet to pass on, and when it will.
 pub struct Outbox {
     places: Vec<usize>,
-    /// By place: whether it is among those, and the oldest reading of the frame that was last passed on.
-    rows: Vec<(bool, Instant)>,
+    /// By place.
+    rows: Vec<Passed>,
     /// The places of the children that have been called since the last mirror.
     pub called: BTreeSet<u32>,
     /// Those that have given a sign of life since then, and no frame.
     pub living: BTreeSet<u32>,
-    /// Those that have replied to this host alone since its last choice.
-    pub replies: BTreeSet<usize>,
     pub due: Instant,
+}
+
+/// The frame of one child that was last passed on.
+#[derive(Clone, Copy)]
+struct Passed {
+    name: u64,
+    oldest: Instant,
+    /// Whether the child is among those that are waiting.
+    is_waiting: bool,
 }
 
 impl Outbox {
     pub fn new(children: usize) -> Outbox {
         Outbox {
             places: Vec::new(),
-            rows: vec![(false, Instant::LONG_AGO); children],
+            rows: vec![Passed { name: 0, oldest: Instant::LONG_AGO, is_waiting: false }; children],
             called: BTreeSet::new(),
             living: BTreeSet::new(),
-            replies: BTreeSet::new(),
             due: Instant::NEVER,
         }
     }
 
     pub fn add(&mut self, place: usize, now: Instant) {
-        if !std::mem::replace(&mut self.rows[place].0, true) {
+        if !std::mem::replace(&mut self.rows[place].is_waiting, true) {
             self.places.push(place);
         }
         self.due = self.due.min(now + TICK / 2);
     }
 
+    /// Adds each frame that has come directly, and has never been passed on.
+    pub fn add_the_rest(&mut self, table: &Table, now: Instant) {
+        for place in 0..self.rows.len() {
+            if table.heard_directly(place).is_some_and(|held| held.remote().name() != self.rows[place].name) {
+                self.add(place, now);
+            }
+        }
+    }
+
     /// Whether the twins could give this child up before its next frame, if they never got the one that is waiting.
     pub fn is_ahead(&self, place: usize, frame: &Frame) -> bool {
-        let (is_waiting, mirrored) = self.rows[place];
-        is_waiting && frame.oldest - mirrored > 2 * TICK
+        let Passed { is_waiting, oldest, .. } = self.rows[place];
+        is_waiting && frame.oldest - oldest > 2 * TICK
     }
 
     /// Gives the frames that are waiting, in batches. Those that are ahead stay, to go once more.
@@ -181,11 +196,11 @@ impl Outbox {
         self.due = Instant::NEVER;
         for place in std::mem::take(&mut self.places) {
             let Some(heard) = table.heard_directly(place) else {
-                self.rows[place].0 = false;
+                self.rows[place].is_waiting = false;
                 continue;
             };
             let is_ahead = self.is_ahead(place, &heard.frame);
-            self.rows[place] = (false, heard.frame.oldest);
+            self.rows[place] = Passed { name: heard.remote().name(), oldest: heard.frame.oldest, is_waiting: false };
             if is_ahead {
                 self.add(place, now);
             }

@@ -83,9 +83,7 @@ impl Host {
         // In a scope that is too slow for any lease, no twin could use that answer.
         if self.rhythm.depth < PATIENCE / 2 {
             // A twin can use that answer only if it has every frame.
-            for place in std::mem::take(&mut self.outbox.replies) {
-                self.outbox.add(place, now);
-            }
+            self.outbox.add_the_rest(&self.table, now);
             (self.choice, self.outbox.due) = (Some(choice), now);
         }
     }

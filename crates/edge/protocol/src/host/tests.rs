@@ -87,6 +87,13 @@ impl Rig {
         self.host.hear(place, self.sender(GATEWAYS[place]), note, &self.out).unwrap();
     }
 
+    /// It has chosen another host.
+    fn hear_an_urgent_note(&mut self, place: usize, id: u64) {
+        let up = Up { number: id as u8, kind: Kind::Urgent, is_chosen: false, is_unserved: false, due_in: TICK.into() };
+        let note = Note::new(PART, Header::Up(up), Some(self.frame(id)));
+        self.host.hear(place, self.sender(GATEWAYS[place]), note, &self.out).unwrap();
+    }
+
     fn hear_from(&mut self, twin: NodeId, place: u32, id: u64) -> Result<(), Stranger> {
         let frames = vec![Mirrored {
             place,
@@ -306,6 +313,21 @@ fn a_twins_choice_is_recalled_though_two_hosts_of_a_child_have_used_one_id() {
         choices.note_choice(name, Choice::new(name, [Some(heard(host).remote())].into_iter(), Lineup::new()));
     }
     assert_eq!([1, 2, 3].map(|name| Some(choices.recall(name)?.0[0]?.host)), TWINS.map(Some));
+}
+
+#[test]
+fn a_choice_is_mirrored_with_each_frame_that_only_its_maker_may_have() {
+    let mut rig = Rig::new();
+    (0..2).try_for_each(|place| rig.hear_from(TWINS[0], place, 5)).unwrap();
+    rig.wait(TICK);
+    rig.hear_an_urgent_note(1, 6);
+    let mut mirrored_with_a_choice = || {
+        rig.host.share(Choice::new(1, [None, None].into_iter(), Lineup::new()), rig.out.now);
+        rig.wait(TICK / 4);
+        let mirrors = rig.out.mirrors.drain(..).filter(|(to, _)| *to == TWINS[0]);
+        Vec::from_iter(mirrors.flat_map(|(_, mirror)| mirror.frames).map(|it| (it.place, it.frame.frame.id)))
+    };
+    assert_eq!([mirrored_with_a_choice(), mirrored_with_a_choice()], [vec![(1, 6)], vec![]]);
 }
 
 #[test]
