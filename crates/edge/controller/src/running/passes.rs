@@ -7,9 +7,13 @@ use poletop_plan::Band;
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Heard, Rhythm};
 use poletop_protocol::host::Choice;
+use poletop_protocol::timing::TICK;
 
 use super::{Computations, Running, edition_of};
 use crate::outside::Outside;
+
+/// So many are kept, for as many ticks.
+const EARLY_ANSWERS: usize = 3;
 
 impl Running {
     /// Holds an answer of the parent if it can be used: each choice that it names is this host's, or one that a twin has shared.
@@ -17,10 +21,28 @@ impl Running {
         let computation = self.computation.get_or_insert_default();
         computation.wake(self.plans.iter().filter(|part| answer.frame.under(edition_of(part)).is_some()), out);
         let can_join = computation.adopt(&answer.frame, &self.host, out.now);
-        match &mut self.parent {
-            Some(parent) if can_join => parent.take_if_in_order(answer, &out.links),
-            Some(parent) => parent.refuse(&answer),
-            None => {}
+        let Some(parent) = &mut self.parent else { return };
+        if can_join {
+            return parent.take_if_in_order(answer, &out.links);
+        }
+        parent.refuse(&answer);
+        if self.host.is_used(out.now) {
+            self.early_answers.drain(..self.early_answers.len().saturating_sub(EARLY_ANSWERS - 1));
+            self.early_answers.push(answer);
+        }
+    }
+
+    /// An answer may overtake the mirror of the choice that it names.
+    pub(super) fn reconsider(&mut self, out: &Outside) {
+        let Some((parent, computation)) = self.parent.as_mut().zip(self.computation.as_mut()) else { return };
+        for answer in std::mem::take(&mut self.early_answers) {
+            if out.now - answer.came > TICK * EARLY_ANSWERS as u32 || !parent.prefers(&answer, &out.links) {
+                continue;
+            }
+            match computation.adopt(&answer.frame, &self.host, out.now) {
+                true => parent.take_if_in_order(answer, &out.links),
+                false => self.early_answers.push(answer),
+            }
         }
     }
 
