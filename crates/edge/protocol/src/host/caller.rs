@@ -41,8 +41,8 @@ pub struct Caller {
     pub due: Instant,
     /// The number of its last note that asked for an echo, and when that came.
     asked: (u8, Instant),
-    /// Whether that note was an urgent one to a standby, and waited while this node was held up.
-    has_waited: bool,
+    /// Whether that note was an urgent one, from a child that counts on another host.
+    has_only_asked: bool,
     /// When it must be sent the answer, whatever that says.
     owed: Instant,
     /// Whether the answer has moved since it was last sent.
@@ -144,7 +144,7 @@ impl Caller {
             is_out_of_touch: false,
             due: Instant::LONG_AGO,
             asked: (0, Instant::LONG_AGO),
-            has_waited: false,
+            has_only_asked: false,
             owed: Instant::NEVER,
             has_moved: false,
             moved: Instant::LONG_AGO,
@@ -206,7 +206,7 @@ impl Caller {
                 self.repeats = REPEATS;
             }
         }
-        self.has_waited = up.kind == Kind::Urgent && !up.is_chosen && post.was_held_up_since(sender.sent);
+        self.has_only_asked = up.kind == Kind::Urgent && !up.is_chosen;
         (self.owed, self.asked) = (self.owed.min(by), (up.number, now));
         self.chosen_until.max(now + rhythm.linger + TICK)
     }
@@ -246,9 +246,9 @@ impl Caller {
         self.is_first && self.has_chosen_us(now)
     }
 
-    /// Whether it asked this standby only in a pause, and a better twin has been heard since. It is then owed just its echo.
+    /// Whether it has only asked this standby for an echo, and a better twin has been heard since. It is then owed just its echo.
     pub fn is_back_with_a_twin(&self, better_twin_heard: Instant, rhythm: &Rhythm, now: Instant) -> bool {
-        self.has_waited
+        self.has_only_asked
             && better_twin_heard >= self.asked.1
             && !self.has_chosen_us(now)
             && now < self.listens_until(rhythm)

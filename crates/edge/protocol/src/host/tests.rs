@@ -331,6 +331,22 @@ fn a_choice_is_mirrored_with_each_frame_that_only_its_maker_may_have() {
 }
 
 #[test]
+fn a_standby_that_is_asked_for_an_echo_sends_no_more_once_a_better_twin_is_heard() {
+    let answers = |twin: NodeId| {
+        let mut rig = Rig::new();
+        rig.hear_an_urgent_note(0, 5);
+        for id in 1..=2 {
+            let answer = Frame::empty(id, rig.out.now - TICK * 3 * (2 - id as u32) * 2);
+            rig.host.offer([Some(Arc::new(answer)), None].into_iter(), false, rig.out.now);
+            rig.wait(TICK / 2);
+            rig.hear_from(twin, 1, id).unwrap();
+        }
+        rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[0] && note.frame.is_some()).count()
+    };
+    assert_eq!([answers(TWINS[0]), answers(TWINS[1])], [1, 2]);
+}
+
+#[test]
 fn endless_news_sends_a_child_little_over_an_answer_a_tick_and_the_last_is_sent() {
     let mut rig = Rig::new();
     for turn in 1..=3_000 {

@@ -249,10 +249,6 @@ impl Load {
         now - self.long_queue_at < PATIENCE * 2
     }
 
-    pub fn was_held_up_since(&self, then: Instant) -> bool {
-        then < self.woke
-    }
-
     pub fn is_strained(&self, now: Instant) -> bool {
         now < self.strained_until
     }
