@@ -52,7 +52,7 @@ pub struct Leaf {
     heard: Instant,
     /// What its last frame said: the plans that it wants, and whether it may lack one.
     said: (Revisions, Currency),
-    /// The answers that have come since it was last served, in order.
+    /// The answers that have come since it was last served, or that are waiting for its own host's, in order.
     arrived: Vec<Heard>,
     /// If the last answer was refused: when to ask for younger readings, and how young. The next may be taken without.
     doubt: Option<(Instant, Instant)>,
@@ -245,6 +245,11 @@ impl Leaf {
         self.begin_the_newest(devices, out);
         for answer in std::mem::take(&mut self.arrived) {
             if !self.edge.prefers(&answer, &out.links) {
+                continue;
+            }
+            if !out.has_come(self.edge.waits_until(&answer)) {
+                self.arrived.retain(|it| it.host != answer.host);
+                self.arrived.push(answer);
                 continue;
             }
             match self.obey(&answer, devices, out) {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Child, Unechoed};
+use super::{Advance, Child, Unechoed};
 use crate::edge::{Favour, Heard, Post, Schedule, Unproved};
-use crate::timing::{PATIENCE, RETRY, SECOND_OPINION, TICK};
+use crate::timing::{LEAST_LIMIT, PATIENCE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
 /// By this long after their links have come back, its siblings have each had two tries.
@@ -28,6 +28,26 @@ impl Child {
         let favour = |held| if has_our_hosts_move(held) { Favour::AtWork } else { Favour::None };
         self.fuller.as_ref().is_some_and(renews)
             || self.answer.as_ref().is_none_or(|held| held.yields_to(new, favour(held), late(held)))
+    }
+
+    pub(super) fn note_advance(&mut self, &Heard { host, ref frame, came, .. }: &Heard) {
+        if self.advance.is_none_or(|last| last.host != host || frame.oldest > last.oldest + TICK / 4) {
+            self.advance = Some(Advance { host, oldest: frame.oldest, came });
+        }
+    }
+
+    /// For a gateway: until when this answer is to wait for its own host's next, if that host is keeping up.
+    ///
+    /// Once another's has changed a value, its own host's are refused until they are proved to have no older reading. That takes two or
+    /// three ticks, and the other would meanwhile do so again.
+    pub fn waits_until(&self, new: &Heard) -> Instant {
+        let own = self.advance.filter(|own| Some(own.host) == self.host() && own.host != new.host);
+        let Some((own, held)) = own.zip(self.answer.as_ref()) else { return Instant::LONG_AGO };
+        let only_moves = new.frame.rows != held.frame.rows
+            && new.frame.differs_only_in_values(&held.frame)
+            && !new.has_more_than(held);
+        let may_wait = only_moves && new.frame.oldest - own.oldest < 2 * SOONEST;
+        if may_wait { (own.came + 2 * TICK).min(held.frame.oldest + LEAST_LIMIT) } else { Instant::LONG_AGO }
     }
 
     /// A note has come. That ends an outage if every host has been tried in vain since the last.

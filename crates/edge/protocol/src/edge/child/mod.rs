@@ -64,6 +64,14 @@ impl Called {
     const NEVER: Called = Called { at: Instant::LONG_AGO, is_again: false };
 }
 
+/// The last answer of its own host that had younger readings, whether it was taken or not.
+#[derive(Clone, Copy)]
+struct Advance {
+    host: NodeId,
+    oldest: Instant,
+    came: Instant,
+}
+
 pub struct Child {
     channel: Channel,
     role: Role,
@@ -78,11 +86,13 @@ pub struct Child {
     echoed: Instant,
     /// How long the echo took for which it was chosen.
     chosen_after: Duration,
-    /// When the hosts before it were last sent a frame.
+    /// When the hosts before it were last sent a frame, and when any of them was last heard to have as much.
     tried_better: Instant,
+    heard_better: Instant,
     /// As that host last told it.
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
+    advance: Option<Advance>,
     /// See [`Child::take_if_in_order`].
     unproved: Unproved<Heard>,
     /// While the answer that is held is unproved: the last that was not, which outputs may still be following.
@@ -173,6 +183,8 @@ impl Child {
             echoed: Instant::LONG_AGO,
             chosen_after: Duration::ZERO,
             tried_better: Instant::LONG_AGO,
+            heard_better: Instant::LONG_AGO,
+            advance: None,
             rhythm: None,
             answer: None,
             unproved: Unproved::NONE,
@@ -290,6 +302,9 @@ impl Child {
         let is_no_worse =
             |new: &Frame, held: &Frame| new.fullness_beside(held).is_ge() && new.oldest + 2 * TICK >= held.oldest;
         let is_as_good = held.is_none_or(|held| new.as_ref().is_some_and(|new| is_no_worse(&new.frame, &held.frame)));
+        if rank < self.chosen && is_as_good {
+            self.heard_better = now;
+        }
         let is_fuller = |held: &&Heard| new.as_ref().is_some_and(|new| new.frame.missing > held.frame.missing);
         if let Some(fuller) = held.filter(|_| rank == self.chosen).filter(is_fuller) {
             self.choose(fuller.rank, now);
@@ -312,6 +327,9 @@ impl Child {
             self.callers.push(rank);
         }
         self.awaiting.hear(&note, sender);
+        if let Some(new) = new.as_ref().filter(|_| rank == self.chosen) {
+            self.note_advance(new);
+        }
         Ok(new.filter(|new| self.prefers(new, post)))
     }
 

@@ -258,6 +258,29 @@ fn it_asks_every_host_for_younger_readings_only_if_its_own_is_far_behind_one_tha
 }
 
 #[test]
+fn another_hosts_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_young() {
+    let wait = |own_age: u32, change: fn(&mut Frame)| {
+        let mut rig = Rig::new();
+        rig.hosts.fill(Host::Dead);
+        rig.run(SECOND * 2);
+        let (now, down) = (rig.wire.now, Header::Down(Down::default()));
+        let own = Dated { age_ms: own_age, frame: Arc::new(Frame::empty(u64::MAX, now)) };
+        let sender = Sender { id: NodeId(0), is_gateway: false, boot: 1, sent: now };
+        let own = rig.child.hear(sender, Note::new(CHANNEL, down, Some(own)), &rig.wire).unwrap().unwrap();
+        let mut frame = Frame::empty(1, own.frame.oldest + TICK);
+        rig.child.take(own);
+        frame.rows.push([1]);
+        change(&mut frame);
+        let other = Heard { host: NodeId(1), rank: 1, boot: 1, frame: Arc::new(frame), came: now };
+        (rig.child.waits_until(&other) - now).as_millis()
+    };
+    assert_eq!([wait(500, |_| {}), wait(1_000, |_| {})], [400, 99]);
+    assert_eq!(wait(500, |it| it.news = 1), 0);
+    assert_eq!(wait(500, |it| it.rows = Default::default()), 0, "it only renews");
+    assert_eq!(wait(700, |it| it.oldest = it.oldest + TICK * 2), 0, "its own is far behind");
+}
+
+#[test]
 fn a_long_link_carries_each_frame_to_every_host_and_one_that_may_be_full_is_spared() {
     let hop = Duration::from_millis(700);
     let [long, full] = [LATE * 2, LATE].map(|full_from| {
