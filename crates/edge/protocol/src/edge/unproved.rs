@@ -43,6 +43,8 @@ impl<T: AsRef<Heard>> Unproved<T> {
                 true => last.min(rhythm.limit),
                 // An answer that changes nothing renews leases with no proof.
                 false if new.frame.rows == held.frame.rows => Duration::ZERO,
+                // Dates or stamps are about to prove it.
+                false if new.frame.oldest - held.frame.oldest >= 2 * SOONEST => Duration::ZERO,
                 false => last,
             };
             let reasons = [
@@ -108,5 +110,10 @@ mod tests {
             it.rows.push([1]);
         };
         assert_eq!(wait_of(true, change), 997);
+        let much_younger = |it: &mut Frame| {
+            change(it);
+            it.oldest = it.oldest + TICK * 3 / 2;
+        };
+        assert_eq!(wait_of(true, much_younger), 0);
     }
 }
