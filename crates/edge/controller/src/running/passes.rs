@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use poletop_part::{Coverage, Received, Sight, Unusable};
+use poletop_part::{Coverage, Node, Received, Sight, Unusable};
 use poletop_plan::Band;
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Heard, Rhythm};
 use poletop_protocol::host::Choice;
-use poletop_protocol::timing::TICK;
+use poletop_protocol::timing::{RETRY, TICK};
 
 use super::{Computations, Running, edition_of};
 use crate::outside::Outside;
@@ -104,7 +104,11 @@ impl Running {
         self.host.owe_a_mark(&out.links);
         if let Some(lineup) = view.lineup(self.part.depth) {
             let frames = view.frames.iter().map(|frame| frame.as_ref().map(Received::remote));
-            self.host.share(Choice::new(id, frames, lineup), out.now);
+            let is_a_twins = |name: &u64| *name != 0 && name.wrapping_sub(out.name_of(0)) > id;
+            let is_current = |answer: &&Heard| out.now - answer.came < RETRY;
+            let answer = self.parent.as_ref().and_then(|parent| parent.answer()).filter(is_current);
+            let keeps_to_a_twin = answer.is_some_and(|it| it.frame.answers.iter().any(is_a_twins));
+            self.host.share(Choice::new(id, frames, lineup), keeps_to_a_twin, out.now);
         }
     }
 

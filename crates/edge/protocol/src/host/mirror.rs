@@ -178,7 +178,12 @@ impl Outbox {
     /// Adds each frame that has come directly, and has never been passed on.
     pub fn add_the_rest(&mut self, table: &Table, now: Instant) {
         for place in 0..self.rows.len() {
-            if table.heard_directly(place).is_some_and(|held| held.remote().name() != self.rows[place].name) {
+            let row = &mut self.rows[place];
+            if let Some(held) =
+                table.heard_directly(place).filter(|it| !row.is_waiting && it.remote().name() != row.name)
+            {
+                // No twin depends on this host for that child, so once is enough.
+                row.oldest = held.frame.oldest;
                 self.add(place, now);
             }
         }

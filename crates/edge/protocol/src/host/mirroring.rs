@@ -78,12 +78,14 @@ impl Host {
         self.choices.as_ref()?.recall(name)
     }
 
-    /// It has sent this choice up, and the answer may go to a twin.
-    pub fn share(&mut self, choice: Choice, now: Instant) {
+    /// It has sent this choice up, and the answer may go to a twin. That is unlikely while the parent `keeps_to_a_twin`.
+    pub fn share(&mut self, choice: Choice, keeps_to_a_twin: bool, now: Instant) {
         // In a scope that is too slow for any lease, no twin could use that answer.
         if self.rhythm.depth < PATIENCE / 2 {
             // A twin can use that answer only if it has every frame.
-            self.outbox.add_the_rest(&self.table, now);
+            if !keeps_to_a_twin {
+                self.outbox.add_the_rest(&self.table, now);
+            }
             (self.choice, self.outbox.due) = (Some(choice), now);
         }
     }

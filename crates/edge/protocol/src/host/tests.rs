@@ -321,13 +321,13 @@ fn a_choice_is_mirrored_with_each_frame_that_only_its_maker_may_have() {
     (0..2).try_for_each(|place| rig.hear_from(TWINS[0], place, 5)).unwrap();
     rig.wait(TICK);
     rig.hear_an_urgent_note(1, 6);
-    let mut mirrored_with_a_choice = || {
-        rig.host.share(Choice::new(1, [None, None].into_iter(), Lineup::new()), rig.out.now);
+    let mirrored_with_a_choice = |keeps_to_a_twin| {
+        rig.host.share(Choice::new(1, [None, None].into_iter(), Lineup::new()), keeps_to_a_twin, rig.out.now);
         rig.wait(TICK / 4);
         let mirrors = rig.out.mirrors.drain(..).filter(|(to, _)| *to == TWINS[0]);
         Vec::from_iter(mirrors.flat_map(|(_, mirror)| mirror.frames).map(|it| (it.place, it.frame.frame.id)))
     };
-    assert_eq!([mirrored_with_a_choice(), mirrored_with_a_choice()], [vec![(1, 6)], vec![]]);
+    assert_eq!([true, false, false].map(mirrored_with_a_choice), [vec![], vec![(1, 6)], vec![]]);
 }
 
 #[test]

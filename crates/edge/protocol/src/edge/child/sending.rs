@@ -57,7 +57,8 @@ impl Child {
             ranks.iter().for_each(|&rank| self.write(rank, &frame, kind, post));
             // Those before its host are tried too, so that it goes back to the first when that returns.
             let tries_better = now - self.tried_better >= 3 * TICK || now - self.heard_better < PATIENCE;
-            let (all, before) = (0..self.hosts.len(), 0..if tries_better && !self.is_retiring { self.chosen } else { 0 });
+            let (all, before) =
+                (0..self.hosts.len(), 0..if tries_better && !self.is_retiring { self.chosen } else { 0 });
             if !before.is_empty() {
                 self.tried_better = now;
             }
