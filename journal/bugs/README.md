@@ -69,6 +69,7 @@ Mostly in `protocol`, `part` and `controller`.
 - [A pole that was cut off kept its gateways from the true root's answers](a-cut-off-root-twin-kept-its-gateways.md)
 - [Waiting for proofs aged the leases of a still scope on harsh links](waiting-for-proofs-aged-a-still-scope.md)
 - [A restarted pole's small slices waited for a stream](small-slices-waited-for-a-stream.md)
+- [A first request waited as long as a repeat](a-first-request-waited-as-a-repeat.md)
 - [A site with no gateways aged every lease of its scope](a-site-with-no-gateways-aged-every-lease.md)
 - [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)
 

@@ -68,6 +68,16 @@ fn a_gateway_that_is_behind_still_asks_at_once_for_an_assignment_that_it_hears_o
     }
 }
 
+#[test]
+fn a_gateway_that_is_behind_still_asks_at_once_for_the_permit_that_its_assignment_needs() {
+    let mut rig = Rig::new(Plan::new(1, [leased("limit", 1.5)]));
+    rig.keepers.last_granted = None;
+    rig.hosts.iter_mut().for_each(|host| host.is_strained = true);
+    rig.restart(Default::default());
+    fall_behind(&mut rig, TICK * 2);
+    assert!(rig.keepers.last_granted.is_some());
+}
+
 /// The hosts are behind for a moment as the gateway starts, and its first request for a permit comes to nothing.
 #[test]
 fn a_gateway_soon_has_its_permit_once_a_host_that_was_behind_has_caught_up() {

@@ -88,11 +88,12 @@ impl Questions {
         question <= self.last
     }
 
-    /// When to ask next, if a repeat waits for this `gap`. Haste would keep a full queue full.
+    /// When to ask next, if a repeat waits for this `gap`. Haste would keep a full queue full, but a new question is what ends the repeats.
     pub fn due(&self, gap: Duration, links: &Links) -> Instant {
         let gap = match links.queue() {
             Queue::None if self.needed > self.last => REPEAT,
             Queue::None => gap,
+            _ if self.needed > self.last => ASKING_GAP,
             _ => LONGEST_ASKING_GAP,
         };
         self.asked.map_or(Instant::LONG_AGO, |at| at + gap.max(links.queueing()).min(LONGEST_ASKING_GAP))
@@ -101,5 +102,30 @@ impl Questions {
     pub fn ask(&mut self, now: Instant) -> u64 {
         (self.last, self.asked) = (self.needed, Some(now));
         self.last
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use poletop_plan::NodeId;
+
+    use super::*;
+    use crate::link::Unsecured;
+
+    #[test]
+    fn an_overloaded_node_puts_off_a_repeat_for_longer_than_a_new_question() {
+        let (me, mut now) = (NodeId(1), Instant(0));
+        let mut links = Links::new(now, me, 1, Box::new(Unsecured { me, is_gateway: false }));
+        while links.queue() == Queue::None {
+            let due = now;
+            now = now + Duration::from_millis(100);
+            links.set_time(now, due);
+        }
+        let mut questions = Questions::default();
+        questions.fresh();
+        questions.ask(now);
+        assert_eq!(questions.due(ASKING_GAP, &links), now + LONGEST_ASKING_GAP);
+        questions.fresh();
+        assert_eq!(questions.due(ASKING_GAP, &links), now + ASKING_GAP);
     }
 }
