@@ -217,12 +217,12 @@ fn service<'a>(
     is_needed: bool,
     better_twin_heard: Instant,
 ) -> Service<'a> {
-    let Place { answer, due, carrier, is_gateway, .. } = &places[place];
+    let Place { answer, carrier, is_gateway, .. } = &places[place];
     Service {
         held: table.held(place),
         hoped_for_until: table.hoped_for_until(place, rhythm).filter(|_| *is_gateway),
         answer: answer.as_ref(),
-        due: *due,
+        due: places[place].due_beside(table.held(place), rhythm),
         is_mirrored: carrier.is_some(),
         rhythm,
         is_needed,

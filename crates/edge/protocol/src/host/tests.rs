@@ -1,6 +1,6 @@
 //! One host of an aggregator with two gateways, and a twin whose key may be stolen.
 
-use poletop_plan::{Band, Interval, TreeName};
+use poletop_plan::{Band, Interval, Timing, TreeName};
 
 use super::*;
 use crate::Remote;
@@ -58,9 +58,13 @@ struct Rig {
 
 impl Rig {
     fn new() -> Rig {
+        Rig::under(Timing::USUAL)
+    }
+
+    fn under(timing: Timing) -> Rig {
         let member = |id: NodeId| Member { position: id.0 as u32, hosts: vec![id], gateways: 1, is_gateway: true };
         let family = Family {
-            timing: poletop_plan::Timing::USUAL,
+            timing,
             me: NodeId(10),
             part: PART,
             depth: 1,
@@ -486,4 +490,18 @@ fn a_gateway_that_is_given_up_is_called_just_before_outputs_would_do_without_it(
     rig.out.notes.clear();
     rig.wait(rig.out.hop);
     assert_eq!(rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[1] && note.is_call()).count(), 1);
+}
+
+#[test]
+fn under_a_long_lease_a_child_is_called_in_time_though_its_frame_is_older_here_than_it_knows() {
+    let mut rig = Rig::under(Timing::promising_ms(60_000));
+    for (place, age_ms) in [(0, 10_000), (1, 0)] {
+        let due_in = Duration::from_secs(56).into();
+        let up = Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in };
+        let note = Note::new(PART, Header::Up(up), Some(Dated { age_ms, ..rig.frame(1) }));
+        rig.host.hear(place, rig.sender(GATEWAYS[place]), note, &rig.out).unwrap();
+    }
+    rig.wait(Duration::from_millis(49_500));
+    let is_called = |gateway| rig.out.notes.iter().any(|(to, note)| *to == gateway && note.is_call());
+    assert_eq!(GATEWAYS.map(is_called), [true, false]);
 }

@@ -18,6 +18,15 @@ pub(super) const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
 /// A gateway tries every host by itself, and is silent this long after the first call, if it has had time to reply to a second.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
+impl Place {
+    /// When its next frame should have come. The one that is `held` can be dated seconds earlier here than the child knows, as when the
+    /// child suspects that its clock has lost time. Under a long lease the child then promises the next for after the leases have ended.
+    pub(super) fn due_beside(&self, held: Option<&Heard>, rhythm: &Rhythm) -> Instant {
+        let held = held.filter(|_| rhythm.timing.is_long());
+        held.map_or(self.due, |held| self.due.min(held.frame.oldest + rhythm.limit - TICK))
+    }
+}
+
 impl Host {
     /// Somebody needs what this host computes, so it calls each child whose frame is overdue.
     pub fn need_until(&mut self, until: Instant, now: Instant) {
@@ -61,7 +70,7 @@ impl Host {
 
     /// That one host does not hear a child shows nothing, so the twins are asked too.
     pub(super) fn note_call(&mut self, place: usize, now: Instant) {
-        if now < self.places[place].due {
+        if now < self.places[place].due_beside(self.table.held(place), &self.rhythm) {
             return;
         }
         self.places[place].called = self.places[place].called.min(now);
