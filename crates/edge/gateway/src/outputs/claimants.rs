@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use poletop_number::Number;
 use poletop_plan::{Assignment, Command, Duty, Output, OutputKind, ProgramName, Revision};
 use poletop_protocol::timing::PATIENCE;
 
@@ -27,7 +28,8 @@ pub enum Membership {
     /// Until its first claim it counts as its fail-safe.
     Member,
     /// The assignment of this revision lacks it. Its last claim counts until the output may be loosened.
-    Leaving(Revision),
+    /// If it was a member and has made none, this fail-safe counts, with its plan's revision.
+    Leaving(Revision, Option<(Revision, Number)>),
     Gone,
 }
 
@@ -65,9 +67,7 @@ impl Outputs {
         }
         for (place, port) in self.ports.iter_mut().enumerate() {
             let has_left = |it: &&mut Claimant| it.is_served() && !served.contains(&(place, &it.program));
-            for claimant in port.claimants.iter_mut().filter(has_left) {
-                (claimant.standing, claimant.port.assigned) = (Membership::Leaving(revision), None);
-            }
+            port.claimants.iter_mut().filter(has_left).for_each(|claimant| claimant.leave(revision));
             if port.is_merging() {
                 port.floor = revision;
             } else {
@@ -108,6 +108,21 @@ impl Claimant {
         if let Some(until) = awaited_until.filter(|_| self.port.last().is_none()) {
             (self.standing, self.port.basis.expires) = (Membership::Joining, until);
         }
+    }
+
+    /// The fail-safe that it counts as, since it has yet to write.
+    pub fn unspoken_failsafe(&self) -> Option<(Revision, Number)> {
+        match self.standing {
+            _ if self.port.last().is_some() => None,
+            Membership::Member => self.port.assigned_failsafe(),
+            Membership::Leaving(_, failsafe) => failsafe,
+            Membership::Joining | Membership::Gone => None,
+        }
+    }
+
+    fn leave(&mut self, revision: Revision) {
+        self.standing = Membership::Leaving(revision, self.unspoken_failsafe());
+        self.port.assigned = None;
     }
 
     pub fn go(&mut self, now: Instant) {

@@ -73,12 +73,11 @@ impl Claimant {
         let port = &self.port;
         match (self.standing, port.last()) {
             (Membership::Gone, _) => None,
-            (Membership::Member, None) => {
-                let (revision, failsafe) = port.assigned_failsafe()?;
+            (_, None) => {
+                let (revision, failsafe) = self.unspoken_failsafe()?;
                 Some(Claim { value: None, failsafe, expires: now, revision, host: own_name.clone() })
             }
-            (_, last) => {
-                let Write { value, source, revision, ref host, lease, .. } = *last?;
+            (_, Some(&Write { value, source, revision, ref host, lease, .. })) => {
                 let value = port.take_of_its_claim().filter(|_| port.abstains()).map_or(value, Take::abstention);
                 let (failsafe, expires) = (lease?.failsafe, if source == Source::Lapse { now } else { lease?.expires });
                 Some(Claim {
@@ -108,7 +107,7 @@ impl Port {
     /// To lose a claim is to be loosened, so that waits as any other loosening does.
     fn dismiss_those_leaving(&mut self, saves: &Saves, now: Instant) {
         for place in 0..self.claimants.len() {
-            if let Membership::Leaving(revision) = self.claimants[place].standing
+            if let Membership::Leaving(revision, _) = self.claimants[place].standing
                 && !saves.is_early(revision)
                 && !self.claimants.iter().any(|other| other.is_behind(revision, now))
             {
@@ -159,7 +158,8 @@ impl Port {
         let Some(won) = claim::winner(&claims, terms.0, time) else { return };
         self.follow_the_winner(places[won], &claims[won]);
         let last = self.last().filter(|last| !last.is_unnumbered() && !self.writer.is_left_alone);
-        let mut unheard = self.claimants.iter().filter(|it| it.standing == Membership::Member && !it.has_claimed());
+        let counts = |it: &&Claimant| matches!(it.standing, Membership::Member | Membership::Leaving(_, Some(_)));
+        let mut unheard = self.claimants.iter().filter(counts).filter(|it| !it.has_claimed());
         // A first write does not fail safe for a program that is about to speak. Nor may it pass a fail-safe that rows are yet to bound.
         let is_premature = last.is_none() && claims[won].computed(time).is_none();
         let must_wait = unheard.any(|it| is_premature || it.port.last().is_none() && it.port.awaits_its_rows(out));

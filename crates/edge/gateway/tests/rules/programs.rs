@@ -172,3 +172,13 @@ fn a_lift_waits_for_a_program_that_was_deployed_before_it() {
     rig.wait(ms(100));
     assert_eq!(rig.claim(1_000, &[(1, set(5.0)), (2, set(3.0))]), [(3.0, Rule)]);
 }
+
+#[test]
+fn a_program_that_leaves_before_it_has_spoken_bounds_the_others_until_they_are_on_plans_as_new() {
+    let mut rig = Rig::new(Plan::new(1, []));
+    rig.deploy(Plan { beside: vec![plan("main", 2, 9.0)], ..plan("cap", 3, 1.5) });
+    assert_eq!(rig.claim(400, &[(2, set(8.0))]), []);
+    rig.deploy(plan("main", 4, 9.0));
+    assert_eq!(rig.claim(400, &[(2, set(8.0))]), []);
+    assert_eq!(rig.claim(400, &[(4, set(1.0))]), [(1.0, Rule)]);
+}
