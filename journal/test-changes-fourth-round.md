@@ -180,3 +180,5 @@ A model that wrote none of these read them.
 | The plant's test of time in fail-safe counts the time before the first write. | Yes. The figure's meaning has changed, and it must still be exact to 10 ms. |
 
 `a_stop_cannot_come_back_after_a_hundred_later_stops` is a plain test again. Eight planted bugs no longer applied, and are written for today's code. `frames-of-any-plan` now takes an answer's outer frame under every plan, since plans share one edge.
+
+The judges of several programs have [three more corrections](bugs/main-wrote-its-abstention-to-the-device.md#found-in-the-same-search). Each follows what the judges of one program already allow.

@@ -149,6 +149,7 @@ Mostly in `controller`, `gateway` and `keeper`.
 - [The first delay of a deploy multiplied its traffic](the-first-delay-of-a-deploy-multiplied-its-traffic.md)
 - [Under a long lease, a fault kept a new plan from answering by its deadline](a-long-lease-hid-a-fault-from-a-change-of-plan.md)
 - [One program took the readings that a gateway had sent for another](one-program-took-anothers-readings.md)
+- [`program main abstains.` wrote its abstention to the device, and seven more seeds](main-wrote-its-abstention-to-the-device.md)
 
 ## Starts, permits, moves and fail-safes
 

@@ -33,10 +33,13 @@ pub enum Step {
     Leaves,
 }
 
-/// The first revision that has a named program. From then on gateways merge claims.
+/// The first revision that has a named program, or one that abstains. From then on gateways merge claims.
 pub fn merged_from(record: &Record) -> Option<Revision> {
-    let is_named = |saved: &Saved| saved.programs().any(|it| !program_name(&it.text).is_main());
-    record.revisions.iter().find(|(_, saved)| is_named(saved)).map(|(&revision, _)| revision)
+    let abstains = |it: &ProgramText| {
+        it.text.contains("abstains") && poletop_language::check(&it.name, &it.text).is_ok_and(|it| it.abstains)
+    };
+    let merges = |saved: &Saved| saved.programs().any(|it| !program_name(&it.text).is_main() || abstains(it));
+    record.revisions.iter().find(|(_, saved)| merges(saved)).map(|(&revision, _)| revision)
 }
 
 pub fn programs(record: &Record) -> BTreeSet<ProgramName> {
@@ -95,15 +98,32 @@ impl Claims {
                 // A later start may end such a write under a later revision.
                 let versions = BTreeSet::from_iter(writes.iter().filter(was_made_by_it).map(|write| write.version));
                 let ends_one = |write: &Write| write.source == Source::Lapse && versions.contains(&write.version);
-                let mut own = writes.iter().filter(|write| was_made_by_it(write) || ends_one(write)).peekable();
+                let last_heard = BTreeMap::from_iter(events.clone().map(|event| (event.start, event.at)));
+                let follow = |log: &mut Log, write: &Write| {
+                    if was_made_by_it(&write) || ends_one(write) {
+                        log.add_own(*write);
+                    } else if log.claimed.is_some_and(|(start, _)| last_heard[&start] < write.at) {
+                        log.end_an_earlier_starts_claim(write.version, write.at);
+                    }
+                };
+                let mut later = writes.iter().peekable();
                 for event in events {
-                    std::iter::from_fn(|| own.next_if(|write| write.at <= event.at)).for_each(|&it| log.add_own(it));
+                    std::iter::from_fn(|| later.next_if(|write| write.at <= event.at))
+                        .for_each(|it| follow(&mut log, it));
                     if event.program == *name { log.add(event) } else { log.add_anothers(event) }
                 }
-                own.for_each(|&write| log.add_own(write));
+                later.for_each(|write| follow(&mut log, write));
                 log.end_lease_if(|held| held.expires < record.run.end, Time::NEVER);
                 let reversions = log.reversions.iter().map(|&it| (output.as_str().into(), device.clone(), it));
                 alone.plant.obedience.reversions.extend(reversions);
+                // A new start's claim repeats nothing if the device was given another's value.
+                let has_lost = |claim: &&Write| writes.iter().any(|it| it.at == claim.at && it.value != claim.value);
+                let lost = log.writes.iter().filter(|it| log.after_own == Some(it.version)).filter(has_lost);
+                alone
+                    .plant
+                    .obedience
+                    .resumptions
+                    .extend(lost.map(|it| (output.as_str().into(), device.clone(), it.version)));
                 if !log.writes.is_empty() {
                     alone.plant.writes.entry(output.clone()).or_default().insert(device.clone(), log.writes);
                 }
@@ -126,6 +146,8 @@ struct Log {
     claimed: Option<(usize, Number)>,
     /// The versions that changed only the fail-safe.
     reversions: Vec<u64>,
+    /// That of the claim which followed the last write that was not merged.
+    after_own: Option<u64>,
 }
 
 impl Log {
@@ -157,6 +179,7 @@ impl Log {
                 if self.writes.last().is_some_and(is_the_same) && self.claimed.is_some_and(|it| it.1 != failsafe) {
                     self.reversions.push(version);
                 }
+                self.after_own = self.after_own.filter(|_| self.claimed.is_some()).or(Some(version));
                 self.writes.push(Write { at, controller, revision, version, value, source, expires });
             }
         }
@@ -164,16 +187,17 @@ impl Log {
         self.end_lease_if(|_| source == Source::Lapse, at);
     }
 
-    /// A start's claims end once a later start makes one, even for another program.
     fn add_anothers(&mut self, event: &Event) {
         if let Step::Claims(claim) = event.step
             && self.claimed.is_some_and(|(start, _)| start != event.start)
         {
-            self.end_lease_if(
-                |held| held.version / VERSIONS_IN_A_PERMIT < claim.version / VERSIONS_IN_A_PERMIT,
-                event.at,
-            );
+            self.end_an_earlier_starts_claim(claim.version, event.at);
         }
+    }
+
+    /// A later start has made a claim, even for another program, or a write with none.
+    fn end_an_earlier_starts_claim(&mut self, version: u64, at: Time) {
+        self.end_lease_if(|held| held.version / VERSIONS_IN_A_PERMIT < version / VERSIONS_IN_A_PERMIT, at);
     }
 
     /// At this time, or else when it expired.

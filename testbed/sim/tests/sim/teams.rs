@@ -149,3 +149,13 @@ fn no_program_takes_anothers_readings_though_they_declare_them_alike() {
     }
     assert!(names["voltage"].is_disjoint(&names["copy"]));
 }
+
+#[test]
+fn main_alone_gives_its_failsafe_where_it_abstains() {
+    let mut stage = crate::states::village("limit(I, 0) if hot(I).", 6.0);
+    stage.0.program.text.insert_str(0, "program main abstains.");
+    crate::states::swell(&mut stage, 2.0, 1.0);
+    let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    let values = Vec::from_iter(outcome.record.plant.writes["limit"]["f1i1"].iter().map(|it| it.value.to_f64()));
+    assert!(values.contains(&0.0) && values.iter().all(|it| [0.0, 1.0].contains(it)), "{values:?}");
+}

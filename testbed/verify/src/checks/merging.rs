@@ -223,6 +223,9 @@ impl Judge<'_, '_> {
         let history = self.history;
         let Some(&write) = history.until(at).last().filter(|it| it.expires != Time::NEVER) else { return };
         self.last.iter_mut().for_each(|last| last.granted = last.granted.max(self.granted));
+        if self.is_an_old_disks_late_failsafe(at) {
+            return;
+        }
         if write.source == Source::Lapse && write.at == at && !has_run {
             return self.check_reversion(&write);
         }
@@ -258,6 +261,14 @@ impl Judge<'_, '_> {
                 self.last = Some(Held { write, first: merge, latest: Some(merge), granted });
             }
         }
+    }
+
+    /// Whether the write in force is one of those, which the plant counts apart. The gateway that has the claims cannot know of it.
+    fn is_an_old_disks_late_failsafe(&self, at: Time) -> bool {
+        let History { output, device, .. } = self.history;
+        let [.., before, write] = self.history.until(at) else { return false };
+        let mut forgetful = self.obedience.forgetful_failsafes.iter();
+        write.revision < before.revision && forgetful.any(|it| (&*it.0, &*it.1, it.2) == (output, device, write.at))
     }
 
     /// The equipment has fallen back, and no claim was traced at that moment.

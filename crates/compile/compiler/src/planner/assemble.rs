@@ -15,7 +15,8 @@ use crate::slices::{Outdated, since};
 use crate::warnings::Findings;
 use crate::{Options, Plan, SliceEntry, leaves};
 
-/// Where the lineage notes that a named program has been deployed. See [`Slice::merges_claims`](poletop_plan::Slice::merges_claims).
+/// Where the lineage notes that a named program, or one that abstains, has been deployed. Only a merge keeps an abstention from the device.
+/// See [`Slice::merges_claims`](poletop_plan::Slice::merges_claims).
 const MERGES_CLAIMS: u64 = 0;
 
 impl Plan {
@@ -68,7 +69,8 @@ impl Plan {
             .any(|it| planned.iter().any(|program| !program.name.is_main() && it.is_set_by(program)));
         let placing = Placing { outputs, may_be_claimed, grid, site_list, scopes: &scopes };
         sites.extend(self.leftovers.follow(&placing, [&gone, &come]));
-        let merges_claims = options.lineage.contains_key(&MERGES_CLAIMS) || planned.iter().any(|it| !it.name.is_main());
+        let merges_claims =
+            options.lineage.contains_key(&MERGES_CLAIMS) || planned.iter().any(|it| !it.name.is_main() || it.abstains);
         if std::mem::replace(&mut self.custody.merges_claims, merges_claims) != merges_claims {
             sites.extend(0..self.custody.hosts.len() as Site);
         }

@@ -1,0 +1,25 @@
+# `program main abstains.` wrote a million million to the device
+
+**How it showed.** Seed 305100145 wrote -999,999,999,999.999999 to an output with `take max`. Under `take min` that would have been as high a limit.
+
+**Cause.** To abstain is to claim the loosest of all values, and only the merge of claims keeps that from a device. Gateways merged from the first *named* program on, but `main` can abstain too.
+The judge had the same blind spot, and its reference gave the same number. It complained only that the lease had no end.
+
+**Fix.** Claims are merged once any program is named or abstains, and the judge reads such a run as one of several programs.
+
+**Test.** `main_alone_gives_its_failsafe_where_it_abstains`.
+
+## Found in the same search
+
+About 380 new seeds with declared times and several programs were played. These are the others that were traced.
+
+| seed | what it showed | cause | cure |
+| --- | --- | --- | --- |
+| 305100165 | A new inverter had one program's old value, above the fail-safe of another that was being removed. | A program that leaves counts by its last claim, and this one had made none. | Its fail-safe counts in its place. |
+| 305100014 | Under `lease 60 s`, a calm output lapsed for 3 s with no fault near. | One frame was dated 5 s earlier at its hosts than at its gateway, which promised the next by its own date. Hosts call a child only once that promise is overdue. Why it was dated so is not shown. | Under a long lease a frame is also overdue a tick before it would be given up. |
+| 205000030 | A deploy took 11.6 s to reach a calm `wired` gateway. | Its only host had restarted with an empty disk, and so had no address for it. | None within the bytes. The manual says so. |
+| 305100007, 305100012 | `in_force`. | The judge's. A dead start's claim went on after a later start had written a dropped output's fail-safe. | Such a write ends it. The first try let any later permit do so, and failed seven sound seeds in 80. |
+| 305100035 | `duplicate`. | The judge's. A new start's first claim repeated `main`'s last write, though the device was given another program's value. | It counts as a resumption only then. |
+| 305100070 | `phantom`. | The judge's. An old disk wrote its fail-safe out of order, which cannot be cured and is counted apart for one program. | So it is for several. |
+
+Six more were late by 0.3 to 3 s, amid restarts on harsh links or slow boards, and were not traced further: 205000009, 205000073, 205000101, 305100020, 305100042 and 305100163.
