@@ -1,7 +1,7 @@
 # The protocol side of an IEEE 2030.5 server
 
-Rooftop fleets in Australia and California are reached by IEEE 2030.5 and nothing else. `crates/control/sep2` is the server's protocol, with no
-gateway behind it yet, because its controls need a lease of minutes. [Another entry](sep2-controls.md) has how a lease becomes controls.
+Rooftop fleets in Australia and California are reached by IEEE 2030.5 and nothing else. `crates/control/sep2` is the server's protocol. It was built with no
+gateway behind it, because its controls need a lease of minutes, and [has since got them](sep2-on-the-cluster.md). [Another entry](sep2-controls.md) has how a lease becomes controls.
 
 It decides and stores nothing. Its owner admits clients, puts devices and writes setpoints in a `Fleet`, and implements `Utility`, which has `save` and
 `report`. A registration is answered only when `save` returns. Paths hold the device's LFDI and no counter, so they mean the same to a server with an empty disk. Such a server

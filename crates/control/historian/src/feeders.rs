@@ -12,6 +12,9 @@ use crate::deployed::Deployed;
 use crate::places::Place;
 use crate::store::plus;
 
+/// An older reading may be from before its limit, so only its driver can say whether the device obeys.
+const SLOW_MS: f64 = 2_000.0;
+
 #[derive(Clone, Default)]
 pub struct Figures {
     /// Each with its bus.
@@ -73,8 +76,9 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
     for (_, place, _) in fullest(VOLTAGE, BUS, LOWEST_PU) {
         feeders.entry(feeder(place)).or_default().lowest_phases += 1;
     }
-    let mut powers = FxHashMap::default();
+    let (mut powers, mut slow) = (FxHashMap::default(), FxHashSet::default());
     for kind in named(POWER).map(|it| it.kind).unique() {
+        slow.extend(fullest(POWER, kind, "age_ms").filter(|(.., ms)| *ms > SLOW_MS).map(|(id, ..)| (kind, id)));
         for (id, place, kw) in fullest(POWER, kind, KW) {
             powers.insert((kind, id), kw);
             if deployed.has_inverters(kind) {
@@ -109,6 +113,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
                 (figures.curtailed, figures.withheld_kw) = (figures.curtailed + 1, figures.withheld_kw + rated - limit);
             }
             match powers.get(&(kind, id)).filter(|_| source != "presumed" && source != "dropped") {
+                Some(_) if slow.contains(&(kind, id)) => {}
                 Some(&kw) if kw > limit + tolerance_kw(rated) => figures.ignoring.push((id.to_owned(), kw, limit)),
                 Some(_) => {}
                 None => figures.unmetered.push(id.to_owned()),

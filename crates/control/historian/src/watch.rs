@@ -180,6 +180,7 @@ fn look(
         findings.of_historian("fetch", message + " They keep only an hour.");
     }
     findings.of_feeders(&deployed, &feeders);
+    findings.of_disobedience(&deployed, &sites);
     findings.of_unread_voltages(&deployed, unread, phases);
     findings.of_rules_left_out(&deployed);
     for ((view, name), rows) in ids.into_iter().zip(names).zip(views) {

@@ -17,7 +17,7 @@ pub trait Utility: Send + Sync + 'static {
     /// and the client may then ask again.
     fn save(&self, enrolment: Enrolment) -> impl Future<Output = Result<(), Unsaved>> + Send;
 
-    /// While it is not, every request is refused, and may be tried again.
+    /// While it is not, each request is hung up on, as if the server were down.
     fn is_in_service(&self) -> bool {
         true
     }

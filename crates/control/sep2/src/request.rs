@@ -215,6 +215,8 @@ pub(crate) enum Refusal {
     TooLarge,
     TooMany,
     Unavailable,
+    /// The server cannot say just now. It hangs up, since clients try a server that is down again, and some give up at an error.
+    Silence,
 }
 
 impl Refusal {
@@ -227,7 +229,7 @@ impl Refusal {
             Refusal::Conflict => StatusCode::CONFLICT,
             Refusal::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Refusal::TooMany => StatusCode::TOO_MANY_REQUESTS,
-            Refusal::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Refusal::Unavailable | Refusal::Silence => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 

@@ -24,6 +24,7 @@ use crate::seats::{Party, Seats};
 use crate::tls::{self, Identity};
 use crate::{Enrolment, Fleet, Lfdi, Role, Time, Unsaved, Utility};
 
+const LOOK_AGAIN: Duration = Duration::from_millis(250);
 const MOST_BODY_BYTES: usize = 64 << 10;
 /// The least that hyper allows.
 const MOST_HEAD_BYTES: usize = 8 << 10;
@@ -62,7 +63,7 @@ impl Clock {
 pub struct Limits {
     /// Keep it below the process's limit on open files.
     pub connections: usize,
-    /// How long a handshake may take, or a request, or the wait for the next. Half of it is allowed for a save.
+    /// How long a handshake may take, or a request, or the wait for the next. Half of it is allowed for a save, or for controls that are withheld.
     pub patience: Duration,
 }
 
@@ -184,7 +185,10 @@ impl<U: Utility> Connection<U> {
             self.note_progress();
             let reply = self.answer(client, request).await;
             self.note_progress();
-            Ok::<_, Infallible>(response(reply.inspect_err(|refusal| tracing::debug!(%client, ?refusal))))
+            match reply.inspect_err(|refusal| tracing::debug!(%client, ?refusal)) {
+                Err(Refusal::Silence) => Err("it cannot be answered just now"),
+                reply => Ok(response(reply)),
+            }
         });
         let mut http = http1::Builder::new();
         http.max_buf_size(MOST_HEAD_BYTES).header_read_timeout(None).title_case_headers(true);
@@ -198,6 +202,24 @@ impl<U: Utility> Connection<U> {
         let mut seats = locked(&self.port.seats);
         if let Some(held) = seats.leave(stranger, self.seat) {
             seats.take(Party::Client(client), self.seat, held, share);
+        }
+    }
+
+    /// Controls that are withheld usually come within seconds, so a request for them waits.
+    async fn outcome_of(&self, client: Lfdi, request: Request) -> Result<Outcome, Refusal> {
+        let Port { server, utility, patience, .. } = &*self.port;
+        let attempt = |request| {
+            // The clock is read under the lock, so that the fleet never sees time go back.
+            let mut fleet = server.fleet();
+            utility.is_in_service().then(|| fleet.answer(client, request, server.clock.now())).ok_or(Refusal::Silence)
+        };
+        let Request::Get(path, page) = request else { return attempt(request)? };
+        let give_up = Instant::now() + *patience / 2;
+        loop {
+            match attempt(Request::Get(path, page))? {
+                Err(Refusal::Silence) if Instant::now() < give_up => sleep(LOOK_AGAIN).await,
+                outcome => return outcome,
+            }
         }
     }
 
@@ -220,15 +242,7 @@ impl<U: Utility> Connection<U> {
             }
         })?;
         let request = Request::parse(&head.method, head.uri.path(), head.uri.query().unwrap_or(""), &body.to_bytes())?;
-        let outcome = {
-            // The clock is read under the lock, so that the fleet never sees time go back.
-            let mut fleet = server.fleet();
-            if !utility.is_in_service() {
-                return Err(Refusal::Unavailable);
-            }
-            fleet.answer(client, request, server.clock.now())?
-        };
-        match outcome {
+        match self.outcome_of(client, request).await? {
             Outcome::Done(reply) => Ok(reply),
             Outcome::Reported(reply, device, report) => {
                 utility.report(device, report);

@@ -44,7 +44,7 @@ impl Fleet {
                     Part::Programs | Part::Program | Part::Controls | Part::ActiveControls | Part::Control(_)
                 );
                 if served.controls.is_withheld && (is_a_poll || part == Part::DefaultControl) {
-                    return Err(Refusal::Unavailable);
+                    return Err(Refusal::Silence);
                 }
                 if is_a_poll {
                     served.controls.polled = Some(now);

@@ -443,3 +443,37 @@ fn a_board_that_was_out_of_the_grid_during_a_rotation_gets_a_new_key_and_no_othe
     init_in(&out, &all).unwrap();
     assert_eq!(["p", "away"].map(|name| load(&out, name).1.certificate().generation.0), [1, 2]);
 }
+
+#[test]
+fn a_gateway_is_in_the_folder_of_the_ieee_2030_5_server_with_its_key_while_it_has_such_devices_and_no_others() {
+    let ((_folder, out), lfdi) = (scratch(), "AB".repeat(20));
+    let init_with = |homes: String| {
+        let mut grid = grid("id,substation,kind s,a,substation t,a,substation");
+        let homes = format!("id,controller,gateway,sep2,sunspec\n{homes}");
+        grid.sheets.extend(Grid::parse([("home".to_owned(), homes)]).unwrap().sheets);
+        let mut book = AddressBook::new(&grid, &out, 7400)?;
+        init(&grid, &out, &Options::default(), |member| book.place(member))
+    };
+    let key_in = |folder: &str| std::fs::read(out.0.join(folder).join("f1/credentials.pem")).ok();
+
+    init_with("h1,s,f1,,".into()).unwrap();
+    let key = key_in("gateways").unwrap();
+    assert!(!out.sep2().exists());
+    assert_eq!(init_with(format!("h1,s,f1,{lfdi},")).unwrap().sep2_gateways, ["f1"]);
+    assert_eq!((key_in("gateways"), key_in("sep2/gateways")), (None, Some(key.clone())));
+    let mixed = init_with(format!("h1,s,f1,{lfdi},\nh2,s,f1,,10.0.0.1:502")).unwrap_err();
+    assert!(mixed.to_string().contains("has both `h1`"), "{mixed}");
+
+    let profile = || Profile::load(&out.sep2().join("profile.toml")).unwrap().credentials;
+    let before = profile();
+    assert_eq!(
+        before.identity().remit.as_ref().unwrap().to_string(),
+        "fact:sep2_nmi,fact:sep2_registered,fact:sep2_server"
+    );
+    poletop_setup::init::Keys::open(out.clone()).unwrap().issue(&[]).unwrap();
+    let rotated = key_in("sep2/gateways").unwrap();
+    assert!(rotated != key && profile().pem() != before.pem());
+
+    init_with("h1,s,f1,,".into()).unwrap();
+    assert_eq!((key_in("gateways"), key_in("sep2/gateways")), (Some(rotated), None));
+}

@@ -21,4 +21,5 @@ mod service;
 mod shared;
 mod tenure;
 
+pub use seat::Replaced;
 pub use service::Service;

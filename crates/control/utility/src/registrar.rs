@@ -16,13 +16,15 @@ use poletop_sep2::{Enrolment, Lfdi, Unsaved};
 
 use crate::config::Registration;
 use crate::directory::{Directory, Enrolled};
-use crate::seat::{self, Claim, Seat};
+use crate::seat::{self, Claim, Replaced, Seat};
 use crate::shared::{Request, Shared, locked};
 
 const REGISTERED: &str = "sep2_registered";
 const NMI: &str = "sep2_nmi";
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// For each request in the last save. A rush then makes one revision a second, and an aggregator that asks in turn waits little.
+const SAVE_GAP: Duration = Duration::from_millis(50);
 /// For a look or a save. A client waits 4 s for its answer.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// After more changes than this, it is quicker to fetch everything.
@@ -53,18 +55,6 @@ pub struct Registrar {
 struct Stale {
     facts: bool,
     model: bool,
-}
-
-/// Why a look failed.
-enum Failure {
-    Replaced(anyhow::Error),
-    Passing(anyhow::Error),
-}
-
-impl<E: Into<anyhow::Error>> From<E> for Failure {
-    fn from(error: E) -> Failure {
-        Failure::Passing(error.into())
-    }
 }
 
 impl Stale {
@@ -100,11 +90,20 @@ impl Registrar {
 
     /// It ends only when the server has been replaced.
     pub fn run(&mut self, requests: &mpsc::Receiver<Request>) -> Result<Infallible> {
+        let mut next_save = Instant::now();
         loop {
             let next_look = Instant::now() + LOOK_EVERY;
-            while let Some(left) = next_look.checked_duration_since(Instant::now()) {
-                match requests.recv_timeout(left) {
-                    Ok(first) => self.enrol([first].into_iter().chain(requests.try_iter()).collect()),
+            while Instant::now() < next_look {
+                std::thread::sleep(next_save.min(next_look) - Instant::now());
+                if next_look < next_save {
+                    break;
+                }
+                match requests.recv_timeout(next_look - Instant::now()) {
+                    Ok(first) => {
+                        let batch = Vec::from_iter([first].into_iter().chain(requests.try_iter()));
+                        next_save = Instant::now() + LOOK_EVERY.min(SAVE_GAP * batch.len() as u32);
+                        self.enrol(batch);
+                    }
                     Err(mpsc::RecvTimeoutError::Timeout) => {}
                     Err(mpsc::RecvTimeoutError::Disconnected) => bail!("no more clients are served"),
                 }
@@ -118,8 +117,8 @@ impl Registrar {
     fn look(&mut self) -> Result<bool> {
         let trouble = match self.catch_up() {
             Ok(()) => None,
-            Err(Failure::Passing(error)) => Some(format!("{error:#}")),
-            Err(Failure::Replaced(error)) => return Err(error),
+            Err(error) if error.is::<Replaced>() => return Err(error),
+            Err(error) => Some(format!("{error:#}")),
         };
         match &trouble {
             _ if trouble == self.trouble => {}
@@ -130,7 +129,7 @@ impl Registrar {
         Ok(self.trouble.is_none())
     }
 
-    fn catch_up(&mut self) -> Result<(), Failure> {
+    fn catch_up(&mut self) -> Result<()> {
         let (asked, client) = (poletop_edge::now(), self.client.until(Instant::now() + PATIENCE));
         let mut history = client.history(Some(1))?;
         let missed = history.revision.saturating_sub(self.revision);
@@ -174,15 +173,15 @@ impl Registrar {
         }
     }
 
-    fn fetch_facts(&mut self) -> Result<(), Failure> {
+    fn fetch_facts(&mut self) -> Result<()> {
         let facts = self.client.facts()?;
         let rows = |fact: &'static str| facts.facts.iter().filter(move |it| it.relation == fact);
         let saved = rows(seat::FACT).find_map(|it| Claim::of(&it.row));
-        if let Some(claim) = self.seat.answer(saved.as_ref()).map_err(Failure::Replaced)? {
+        if let Some(claim) = self.seat.answer(saved.as_ref())? {
             self.has_a_predecessor |= saved.is_some();
             let (relation, based_on) = (seat::FACT.to_owned(), Some(facts.revision));
             self.save(Change::Put { relation, row: claim.row(), for_s: None, based_on })?;
-            self.seat.answer(Some(&claim)).map_err(Failure::Replaced)?;
+            self.seat.answer(Some(&claim))?;
         }
         self.has_timed_rows = [REGISTERED, NMI].into_iter().flat_map(rows).any(|it| it.ends_in_s.is_some());
 
@@ -242,7 +241,6 @@ impl Registrar {
         }
     }
 
-    /// All that have come meanwhile are saved together, so a rush of registrations makes few revisions.
     fn enrol(&mut self, mut requests: Vec<Request>) {
         requests.retain(|(_, answer)| !answer.is_closed());
         let (mut rows, mut waiting) = (BTreeMap::<_, BTreeMap<Lfdi, Enrolled>>::new(), Vec::new());

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use poletop_language::NamedRow;
 use poletop_operator::new_request_id;
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,13 @@ pub struct Seat {
     file: PathBuf,
     _lock: File,
 }
+
+/// With the data folder.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "another server has taken this one's place, so it serves nothing. To take that back, start it with an empty {0}"
+)]
+pub struct Replaced(PathBuf);
 
 impl Claim {
     pub fn of(row: &NamedRow) -> Option<Claim> {
@@ -60,7 +67,7 @@ impl Seat {
     /// What must be saved in place of the claim that the keepers have, if anything. It fails if this server has been replaced.
     ///
     /// A machine that comes back with its disk does not take the seat from its successor. A lower term is a restored backup's.
-    pub fn answer(&mut self, saved: Option<&Claim>) -> Result<Option<Claim>> {
+    pub fn answer(&mut self, saved: Option<&Claim>) -> Result<Option<Claim>, Replaced> {
         let saved = saved.cloned().unwrap_or_default();
         if saved.boot == self.own.boot {
             (self.own.term, self.is_taken) = (saved.term, true);
@@ -70,11 +77,9 @@ impl Seat {
             return Ok(None);
         }
         let is_a_successor = self.is_taken || self.own.term > 0 && saved.disk != self.own.disk;
-        ensure!(
-            !(is_a_successor && saved.term >= self.own.term),
-            "another server has taken this one's place, so it serves nothing. To take that back, start it with an empty {}",
-            self.file.with_file_name("").display()
-        );
+        if is_a_successor && saved.term >= self.own.term {
+            return Err(Replaced(self.file.with_file_name("")));
+        }
         Ok(Some(Claim { term: saved.term.max(self.own.term) + 1, ..self.own.clone() }))
     }
 

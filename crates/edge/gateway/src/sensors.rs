@@ -92,6 +92,8 @@ struct Sensor {
     /// When its first sample came, or the last that was slow to.
     last_slow: Instant,
     shelf_lives: ShelfLives,
+    /// What those are while no duty reads it.
+    if_unread: ShelfLives,
     /// If that has run out, the next is awaited until then.
     awaited_until: Instant,
     /// The last two times that a sample came after the one before had run out, with that one's age. A quick sample clears them.
@@ -139,7 +141,7 @@ impl Sensors {
             lives.longest = std::cmp::max_by_key(lives.longest, its, ShelfLife::longest);
         }
         for (key, id) in &self.ids {
-            self.sensors[id.0].shelf_lives = all.get(key).copied().unwrap_or_default();
+            self.sensors[id.0].shelf_lives = all.get(key).copied().unwrap_or(self.sensors[id.0].if_unread);
         }
         self.shelf_lives = all.into_iter().filter(|(_, lives)| *lives != ShelfLives::default()).collect();
     }
@@ -219,6 +221,7 @@ impl Sensors {
                     life: READING_LIFE,
                     last_slow: Instant::LONG_AGO,
                     shelf_lives: self.shelf_lives.get(&(device.clone(), input.clone())).copied().unwrap_or_default(),
+                    if_unread: ShelfLives::default(),
                     awaited_until: Instant::LONG_AGO,
                     lapses: [None; 2],
                     recent: Recent::default(),
@@ -232,6 +235,14 @@ impl Sensors {
 
     pub fn find(&self, input: &Input) -> Option<SensorId> {
         self.ids.get(&(input.device.clone(), input.known_name().clone())).copied()
+    }
+
+    pub fn expect_within(&mut self, id: SensorId, key: &(DeviceName, Arc<str>), age: Duration) {
+        let (sensor, life) = (&mut self.sensors[id.0], ShelfLife::unread(age));
+        sensor.if_unread = ShelfLives { shortest: life, longest: life };
+        if !self.assigned.contains_key(key) {
+            sensor.shelf_lives = sensor.if_unread;
+        }
     }
 
     pub fn withdraw(&mut self, id: SensorId) {

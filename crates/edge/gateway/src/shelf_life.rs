@@ -23,6 +23,11 @@ impl ShelfLife {
         ShelfLife { held_for: input.held_for - input.held_for / 400, longer_lease: timing.of_frames().beyond_usual() }
     }
 
+    /// For a sample that only operators and the history are shown.
+    pub fn unread(held_for: Duration) -> ShelfLife {
+        ShelfLife { held_for, longer_lease: Duration::ZERO }
+    }
+
     /// From when the leases that rest on a sample count.
     pub fn date(self, taken: Instant, now: Instant) -> Instant {
         now.min(taken + self.held_for)

@@ -3,7 +3,10 @@ use std::process::ExitCode;
 
 use anstream::println;
 use poletop_edge::command::Flags;
-use poletop_utility::Service;
+use poletop_utility::{Replaced, Service};
+
+/// A supervisor need not start it again.
+const REPLACED: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Sep2 {
@@ -23,7 +26,12 @@ impl Sep2 {
         }
         let _flush_at_exit = self.flags.start_log();
         self.flags.stop_when_told(service.stopper())?;
-        service.run(|address| println!("Serving IEEE 2030.5 at https://{address}/dcap"))?;
-        Ok(ExitCode::SUCCESS)
+        match service.run(|address| println!("Serving IEEE 2030.5 at https://{address}/dcap")) {
+            Err(error) if error.is::<Replaced>() => {
+                crate::terminal::show_error(&error);
+                Ok(ExitCode::from(REPLACED))
+            }
+            ended => ended.map(|()| ExitCode::SUCCESS),
+        }
     }
 }

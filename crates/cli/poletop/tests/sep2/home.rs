@@ -51,14 +51,14 @@ impl Home {
         self.ask("GET", path, "").ok().filter(|answer| answer.status == 200)
     }
 
-    pub fn try_to_register(&self) -> u16 {
+    pub fn try_to_register(&self) -> Option<u16> {
         let body = format!("<EndDevice {NS}><lFDI>{}</lFDI><sFDI>{}</sFDI></EndDevice>", self.lfdi, self.lfdi.sfdi());
-        self.ask("POST", "/edev", &body).unwrap().status
+        Some(self.ask("POST", "/edev", &body).ok()?.status)
     }
 
     /// A busy machine may take too long over a save, which then shows as a conflict.
     pub fn register(&self) {
-        assert!([201, 409].contains(&eventually(|| Some(self.try_to_register()).filter(|&status| status != 503))));
+        assert!([201, 409].contains(&eventually(|| self.try_to_register().filter(|&status| status != 503))));
     }
 
     pub fn claim(&self, nmi: &str) -> u16 {
@@ -104,9 +104,13 @@ impl Home {
 
     /// A reading of the whole site, in the standard's unit with this code.
     pub fn post(&self, unit: u8, value: i32, start: i64) {
-        let (own, device) = (&self.lfdi.to_string()[..16], self.lfdi);
+        self.post_as(3, unit, value, start);
+    }
+
+    pub fn post_as(&self, role: u8, unit: u8, value: i32, start: i64) {
+        let (own, device) = (format!("{}{role:02X}", &self.lfdi.to_string()[..16]), self.lfdi);
         let point = format!(
-            "<mRID>{own}</mRID><roleFlags>03</roleFlags><serviceCategoryKind>0</serviceCategoryKind><status>1</status>"
+            "<mRID>{own}</mRID><roleFlags>{role:02X}</roleFlags><serviceCategoryKind>0</serviceCategoryKind><status>1</status>"
         );
         let reading =
             format!("<timePeriod><duration>0</duration><start>{start}</start></timePeriod><value>{value}</value>");

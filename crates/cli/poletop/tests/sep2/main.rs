@@ -14,6 +14,8 @@ use nix::sys::signal::Signal;
 use poletop_sep2::Lfdi;
 use rig::{KEEPERS, Rig, eventually};
 
+/// The role of a meter, and two units.
+const INVERTER: u8 = 0x49;
 const VOLTS: u8 = 29;
 const WATTS: u8 = 38;
 
@@ -24,6 +26,8 @@ fn one_home(poles: &[&'static str], poll_s: u32, lease_s: u32) -> (Rig, Home) {
     let home = home.at(rig.serve("sep2").unwrap());
     assert!(home.get("/edev?l=9").unwrap().all("lFDI").is_empty());
     home.register();
+    // Its gateway has only just started, and some clients take an error here for good.
+    assert!(home.ask("GET", "derp", "").ok().is_none_or(|answer| answer.status == 200));
     (rig, home)
 }
 
@@ -53,7 +57,23 @@ fn a_home_is_enrolled_and_curtailed_by_readings_of_their_true_age_and_left_on_it
         None => Some(()),
     });
     rig.signal("sep2", Signal::SIGTERM);
-    assert!(rig.wait_for("sep2"));
+    assert_eq!(rig.wait_for("sep2"), Some(0));
+}
+
+#[test]
+fn operators_are_shown_a_power_that_no_rule_reads_and_told_of_a_home_that_exports_beyond_its_limit() {
+    let (rig, home) = one_home(&[], 60, 300);
+    home.say_started(&home.wait_for(5_000));
+    for age_s in [200, 100, 10] {
+        home.post_as(INVERTER, WATTS, 4_321, unix_s() - age_s);
+    }
+    eventually(|| rig.client().rows("power", &[]).ok().filter(|it| format!("{it:?}").contains("4.321")));
+
+    for age_s in [40, 0] {
+        home.post(WATTS, -7_000, unix_s() - age_s);
+    }
+    let status = eventually(|| Some(rig.says("status")).filter(|status| status.contains("DISOBEYS")));
+    assert!(!status.contains("TOO SLOW"), "{status}");
 }
 
 #[test]
@@ -113,7 +133,7 @@ fn a_server_with_an_empty_disk_serves_the_same_clients_and_the_one_that_it_repla
 
     rig.signal("sep2", Signal::SIGCONT);
     assert!(home.get("/dcap").is_none());
-    assert!(!rig.wait_for("sep2"));
+    assert_eq!(rig.wait_for("sep2"), Some(4));
     assert_eq!(rig.serve("sep2"), None, "its machine may only have started again");
     assert_eq!(rig.log_of("sep2").matches("another server has taken this one's place").count(), 2);
     moved.post(VOLTS, 253, unix_s());
@@ -130,7 +150,7 @@ fn a_server_that_reaches_its_hosts_and_no_keeper_serves_until_it_is_replaced() {
 
     let moved = home.at(rig.serve("spare").unwrap());
     moved.wait_for(5_000);
-    assert_eq!(home.ask("GET", "/dcap", "").unwrap().status, 503);
+    assert!(home.ask("GET", "/dcap", "").is_err());
 }
 
 #[test]
@@ -144,13 +164,13 @@ fn control_goes_on_with_every_keeper_dead_and_a_server_that_is_cut_off_serves_no
     let first = early.wait_for(5_000);
 
     KEEPERS.into_iter().for_each(|keeper| rig.kill(keeper));
-    assert_eq!(eventually(|| Some(late.try_to_register()).filter(|_| unix_s() > first.end)), 503);
+    assert_eq!(eventually(|| late.try_to_register().filter(|_| unix_s() > first.end)), 503);
     eventually(|| early.get("/dcap"));
     early.post(VOLTS, 253, unix_s());
     early.wait_for(2_000);
 
     rig.relay.cut_off("sep2", &poles);
-    eventually(|| (early.ask("GET", "/dcap", "").unwrap().status == 503).then_some(()));
+    eventually(|| early.ask("GET", "/dcap", "").err());
 }
 
 #[test]
@@ -162,7 +182,7 @@ fn an_aggregator_has_the_devices_that_the_grid_model_gives_it() {
     let server = rig.serve("sep2").unwrap();
     let of = |aggregator: &Home, lfdi| Home { lfdi, ..aggregator.at(server) };
 
-    assert_eq!([h2, Lfdi([3; 20])].map(|lfdi| of(&one, lfdi).try_to_register()), [403; 2]);
+    assert_eq!([h2, Lfdi([3; 20])].map(|lfdi| of(&one, lfdi).try_to_register()), [Some(403); 2]);
     of(&one, h1).register();
     assert_eq!(["41020000026", "41020000002"].map(|nmi| of(&one, h1).claim(nmi)), [400, 201]);
     of(&one, h1).wait_for(5_000);

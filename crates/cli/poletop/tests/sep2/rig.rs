@@ -117,6 +117,10 @@ impl Rig {
         command
     }
 
+    pub fn client(&self) -> poletop_operator::Client {
+        poletop_operator::Client::new(Profile::load(&self.path("cluster/operators/view.toml")).unwrap())
+    }
+
     pub fn output(&self, words: &str) -> Output {
         self.command(words).output().unwrap()
     }
@@ -167,9 +171,9 @@ impl Rig {
         kill(Pid::from_raw(self.processes[name].id() as i32), signal).unwrap();
     }
 
-    /// Whether it exits with success.
-    pub fn wait_for(&mut self, name: &str) -> bool {
-        eventually(|| self.processes.get_mut(name).unwrap().try_wait().unwrap()).success()
+    /// Gives the code that it exits with.
+    pub fn wait_for(&mut self, name: &str) -> Option<i32> {
+        eventually(|| self.processes.get_mut(name).unwrap().try_wait().unwrap()).code()
     }
 
     pub fn kill(&mut self, name: &str) {

@@ -10,6 +10,7 @@ mod explain;
 mod incremental;
 mod instructions;
 mod names;
+mod polling;
 mod random;
 mod refusals;
 mod seats;

@@ -293,6 +293,23 @@ impl Findings {
         }
     }
 
+    /// What drivers have found of devices whose readings are too slow to be held against their limits here. Call it after the last.
+    pub fn of_disobedience(&mut self, deployed: &Deployed, sites: &Sites) {
+        let known = self.present.iter().filter(|(it, _)| it.key[0] == "ignoring").map(|(it, _)| it.key[1].clone());
+        let (known, troubles) = (BTreeSet::from_iter(known), sites.sites.iter().flat_map(|site| &site.troubles));
+        for trouble in troubles.filter(|it| it.over_its_limit && !known.contains(&it.device)).unique_by(|it| &it.device)
+        {
+            let (device, feeder) = (&trouble.device, deployed.place(&trouble.table, &trouble.device).feeder.as_deref());
+            self.add(
+                &["ignoring", device],
+                Priority::Low,
+                feeder,
+                0,
+                format!("{device} ignores its setpoint: {}.", trouble.why),
+            );
+        }
+    }
+
     /// A feeder's voltage has not recovered if a bus that could have been out of its range has since gone silent.
     pub fn of_unread_voltages(&mut self, deployed: &Deployed, unread: &Unread, phases: &Phases) {
         let of_input = |(input, table)| {

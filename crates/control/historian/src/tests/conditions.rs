@@ -38,6 +38,21 @@ fn the_usual_readings_are_watched_though_the_program_has_their_names_at_other_de
 }
 
 #[test]
+fn a_slow_reading_may_be_from_before_its_limit_so_its_driver_says_whether_the_device_obeys() {
+    let readings = vec![table("power", "inverter,kw,age_ms", &["f1i0,5,300000", "f1i1,5,300"])];
+    let devices = devices(readings, vec![table("limit", "inverter,kw,source", &["f1i0,2,rule", "f1i1,2,rule"])]);
+    let mut findings = findings_of(&village(), &devices);
+    assert_eq!(keys(&findings), ["ignoring f1i1"]);
+
+    let mut sites = super::mishaps::one_site("p1", "home");
+    let trouble =
+        |id| json!({ "table": "inverter", "device": id, "why": "", "too_slow": false, "over_its_limit": true });
+    sites.sites[0].troubles = serde_json::from_value(json!([trouble("f1i0"), trouble("f1i1")])).unwrap();
+    findings.of_disobedience(&village(), &sites);
+    assert_eq!(keys(&findings), ["ignoring f1i1", "ignoring f1i0"]);
+}
+
+#[test]
 fn a_ceiling_may_have_spaces_around_it() {
     let (mut grid, records) = (village_grid(), [["feeder", "pu"], ["f1", " 1.03"]]);
     let sheet = poletop_language::Sheet::from_records("ceiling.csv".to_owned(), records).unwrap();

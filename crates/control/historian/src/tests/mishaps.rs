@@ -131,7 +131,7 @@ fn a_second_crash_does_not_forget_the_batch_that_the_first_left_without_its_curs
 }
 
 /// A look at one site, at which bus/f1b1 is silent if anyone has asked it.
-fn one_site(name: &str, state: &str) -> poletop_inspect::api::Sites {
+pub fn one_site(name: &str, state: &str) -> poletop_inspect::api::Sites {
     let silent = if state == "unreachable" { vec![] } else { vec!["bus/f1b1"] };
     let site = serde_json::json!({
         "name": name, "state": state, "home_answers": true, "hosts": [], "latest_revision": 1, "silent_neighbours": [],

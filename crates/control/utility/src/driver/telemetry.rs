@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use poletop_gateway::Instant;
 use poletop_language::Sep2Row;
 use poletop_number::Number;
-use poletop_plan::vocabulary::{KW, LOWEST_PU, POWER, PU, VOLTAGE};
+use poletop_plan::vocabulary::{AVAILABLE_KW, KW, LOWEST_PU, POWER, PU, VOLTAGE};
 use poletop_sep2::{Field, Fields, FormKind, Output, Reading, Time};
 
 use super::Moment;
@@ -14,8 +14,9 @@ const SITE: &str = "site";
 const RATING: &str = "rating";
 
 static INPUTS: LazyLock<Vec<Input>> = LazyLock::new(|| {
-    let all: [(&str, &[&str]); 11] = [
+    let all: [(&str, &[&str]); 12] = [
         (POWER, &[KW]),
+        (POWER, &[KW, AVAILABLE_KW]),
         (SITE, &[KW]),
         ("vars", &["kvar"]),
         ("site_vars", &["kvar"]),
@@ -56,6 +57,8 @@ pub struct Input {
 pub struct Telemetry {
     /// The newest of each meter.
     measured: Vec<Measured>,
+    /// How many kW more it could have produced, and when.
+    reserve: Option<(f64, Time)>,
     /// The newest of each input.
     pub samples: Vec<Sample>,
     /// Why its last post was not believed.
@@ -122,27 +125,34 @@ impl Telemetry {
                 None => self.measured.push(new),
             }
         }
-        let out_of_it = if row.is_forward_out == Some(true) { 1.0 } else { -1.0 };
-        let generated = |kw: f64| if row.is_forward_out.is_some() { kw * out_of_it } else { kw.abs() };
-        let flows: [(_, _, &dyn Fn(f64) -> f64); 4] = [
-            (POWER, (WATTS, false), &generated),
-            (SITE, (WATTS, true), &|kw| -kw),
-            ("vars", (VARS, false), &|kvar| kvar * out_of_it),
-            ("site_vars", (VARS, true), &|kvar| -kvar),
-        ];
-        for (input, of, signed) in flows {
-            if let Some((forward, start)) = total(&self.current(of, row)) {
-                self.set(input, &[signed(forward / 1_000.0)], start, row, moment);
-            }
-        }
-        let either =
-            |unit| [true, false].map(|site| self.current((unit, site), row)).into_iter().max_by_key(|it| newest(it));
-        let (volts, hertz) = (either(VOLTS).unwrap_or_default(), either(HERTZ).unwrap_or_default());
+        self.add_up_flows(row, moment);
+        let [volts, hertz] = [VOLTS, HERTZ].map(|unit| self.current(|meter| meter.unit == unit, row));
         if let Some((values, start)) = row.nominal_v.and_then(|nominal| per_unit(&volts, nominal.to_f64())) {
             self.set(VOLTAGE, &values, start, row, moment);
         }
-        if let Some(hertz) = hertz.first() {
+        if let Some(hertz) = hertz.iter().max_by_key(|it| it.start) {
             self.set("frequency", &[hertz.value], hertz.start, row, moment);
+        }
+    }
+
+    fn add_up_flows(&mut self, row: &Sep2Row, moment: Moment) {
+        let out_of_it = if row.is_forward_out == Some(true) { 1.0 } else { -1.0 };
+        let forward = |unit, is_of_the_site| {
+            total(&self.current(|it| (it.unit, it.is_of_the_site) == (unit, is_of_the_site), row))
+                .map(|(it, start)| (it / 1_000.0, start))
+        };
+        let [power, site, vars, site_vars] =
+            [(WATTS, false), (WATTS, true), (VARS, false), (VARS, true)].map(|(unit, site)| forward(unit, site));
+        if let Some((kw, start)) = power {
+            let kw = if row.is_forward_out.is_some() { kw * out_of_it } else { kw.abs() };
+            let is_of_then = |(_, at): &(f64, Time)| at.abs_diff(start) <= u64::from(row.post_s) * 3 / 2;
+            let reserve = self.reserve.filter(is_of_then).map(|(reserve, _)| kw.max(0.0) + reserve);
+            self.set(POWER, &Vec::from_iter([kw].into_iter().chain(reserve)), start, row, moment);
+        }
+        for (input, flow, sign) in [(SITE, site, -1.0), ("vars", vars, out_of_it), ("site_vars", site_vars, -1.0)] {
+            if let Some((forward, start)) = flow {
+                self.set(input, &[forward * sign], start, row, moment);
+            }
         }
     }
 
@@ -160,11 +170,16 @@ impl Telemetry {
                     ("stateOfChargeStatus", "charge", |hundredths| hundredths / 10_000.0),
                 ],
             ),
+            FormKind::Availability => ("readingTime", &[]),
             _ => return,
         };
         let number =
             |name| if let Some(Field::Number(number)) = fields.get(name) { Some(number.to_f64()) } else { None };
         let Some(start) = self.believe(number(time).map(|time| time as Time), row, moment) else { return };
+        if let Some(watts) = number("statWAvail") {
+            self.reserve = Some((watts.max(0.0) / 1_000.0, start));
+            self.add_up_flows(row, moment);
+        }
         for &(field, input, convert) in columns {
             if let Some(value) = number(field) {
                 self.set(input, &[convert(value)], start, row, moment);
@@ -185,9 +200,8 @@ impl Telemetry {
     }
 
     /// The meters that are still posted. Maxima are used only by a device that gives nothing else.
-    fn current(&self, (unit, is_of_the_site): (u8, bool), row: &Sep2Row) -> Vec<Measured> {
-        let is_its = |it: &Measured| (it.meter.unit, it.meter.is_of_the_site) == (unit, is_of_the_site);
-        let mut all = Vec::from_iter(self.measured.iter().copied().filter(is_its));
+    fn current(&self, is_wanted: impl Fn(Meter) -> bool, row: &Sep2Row) -> Vec<Measured> {
+        let mut all = Vec::from_iter(self.measured.iter().copied().filter(|it| is_wanted(it.meter)));
         let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
         all.retain(|it| it.start >= oldest);
         let has_others = all.iter().any(|it| !it.meter.is_a_maximum);
@@ -197,9 +211,9 @@ impl Telemetry {
 
     /// A repeat, or an older one, changes nothing.
     fn set(&mut self, input: &str, values: &[f64], start: Time, row: &Sep2Row, moment: Moment) {
-        let (input, values) =
-            (INPUTS.iter().find(|it| *it.name == *input), values.iter().copied().map(Number::from_f64));
-        let (input, values) = (input.expect("it is listed"), Vec::from_iter(values));
+        let input =
+            INPUTS.iter().find(|it| *it.name == *input && it.columns.len() == values.len()).expect("it is listed");
+        let values = Vec::from_iter(values.iter().copied().map(Number::from_f64));
         let taken = moment.instant_of(start - i64::from(row.clock_error_s));
         let new = Sample { input, values, start, taken, arrived: moment.instant, is_offered: false };
         match self.samples.iter_mut().find(|it| it.input.name == input.name) {
@@ -255,9 +269,14 @@ fn total(measured: &[Measured]) -> Option<(f64, Time)> {
 
 /// The highest phase and the lowest. As for a SunSpec inverter, a dead terminal is no phase, and a wild voltage is no reading.
 fn per_unit(volts: &[Measured], nominal_v: f64) -> Option<([f64; 2], Time)> {
-    let has_phases = volts.iter().any(|it| it.meter.phase != 0);
-    let live = volts.iter().filter(|it| (it.meter.phase != 0) == has_phases && it.value >= 0.1 * nominal_v);
+    let has_phases =
+        |of: Meter| volts.iter().any(|it| it.meter.phase != 0 && it.meter.is_of_the_site == of.is_of_the_site);
+    let live =
+        volts.iter().filter(move |it| (it.meter.phase != 0) == has_phases(it.meter) && it.value >= 0.1 * nominal_v);
     let each = || live.clone().map(|it| it.value / nominal_v);
     let highest = each().reduce(f64::max).filter(|pu| (0.7..1.5).contains(pu))?;
     Some(([highest, each().fold(highest, f64::min)], live.clone().map(|it| it.start).min()?))
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,107 @@
+use std::time::Duration;
+
+use poletop_language::Sheet;
+use poletop_sep2::ReadingKind;
+
+use super::*;
+
+const NOW: Time = 1_800_000_000;
+const MOMENT: Moment = Moment { instant: Instant(0), since_1970: Duration::from_secs(NOW as u64) };
+const INVERTER: u16 = 0x49;
+const METER: u16 = 0x03;
+const FORWARD: u8 = 1;
+
+/// It posts every 300 s, and its clock may be 5 s out.
+fn row(forward: &str) -> Sep2Row {
+    let text = format!("id,sep2,nominal_v,forward\nh1,{},200,{forward}\n", "A".repeat(40));
+    Sep2Row::each_in(&Sheet::parse("home.csv".into(), text).unwrap()).unwrap().remove(0).2
+}
+
+fn reading(role_flags: u16, (unit, phase, flow): (u8, u8, u8), value: i64, age_s: i64) -> Reading {
+    let kind = ReadingKind { unit, qualifier: 2, phase, flow, accumulation: 0 };
+    let value = Number::from_integer(value).unwrap();
+    Reading { role_flags, kind, value, start: Some(NOW - age_s), seconds: 300, quality_flags: None }
+}
+
+/// Each is posted by itself.
+fn hear(forward: &str, readings: &[Reading]) -> Telemetry {
+    let mut telemetry = Telemetry::default();
+    readings.iter().for_each(|it| telemetry.hear_readings(&[*it], &row(forward), MOMENT));
+    telemetry
+}
+
+/// With its age in seconds.
+fn sample(telemetry: &Telemetry, input: &str) -> Option<(Vec<f64>, u64)> {
+    let sample = telemetry.samples.iter().find(|it| *it.input.name == *input)?;
+    Some((sample.values.iter().map(|it| it.to_f64()).collect(), (MOMENT.instant - sample.taken).as_secs()))
+}
+
+#[test]
+fn a_sample_is_as_old_as_the_start_of_its_period_and_its_clocks_error_and_no_repeat_makes_it_younger() {
+    let [new, old] =
+        [(4_000, 300), (1_000, 600)].map(|(watts, age)| reading(INVERTER, (WATTS, 0, REVERSE), watts, age));
+    let mut telemetry = hear("", &[new, old]);
+    telemetry.samples[0].is_offered = true;
+    telemetry.hear_readings(&[new], &row(""), MOMENT);
+    assert_eq!((sample(&telemetry, POWER), telemetry.samples[0].is_offered), (Some((vec![4.0], 305)), true));
+}
+
+#[test]
+fn a_reading_that_is_undated_questionable_or_from_the_future_is_none() {
+    let sound = reading(METER, (VOLTS, 0, 0), 210, 0);
+    let changes = [(None, 1), (Some(NOW + 7), 1), (Some(Time::MAX), 1), (Some(NOW), QUESTIONABLE)];
+    for (start, flags) in changes {
+        assert_eq!(sample(&hear("", &[Reading { start, quality_flags: Some(flags), ..sound }]), VOLTAGE), None);
+    }
+    let ancient = hear("", &[Reading { start: Some(Time::MIN), ..sound }]);
+    assert_eq!(sample(&ancient, VOLTAGE), Some((vec![1.05; 2], NOW as u64)));
+}
+
+#[test]
+fn power_is_above_zero_as_it_leaves_by_whichever_convention_its_client_has() {
+    let kw = |forward, role, flow, watts| {
+        sample(&hear(forward, &[reading(role, (WATTS, 0, flow), watts, 0)]), if role == METER { SITE } else { POWER })
+            .unwrap()
+            .0[0]
+    };
+    assert_eq!(
+        [(FORWARD, 2_000), (REVERSE, 2_000), (0, -2_000)].map(|(flow, watts)| kw("", INVERTER, flow, watts)),
+        [2.0; 3]
+    );
+    assert_eq!(["in", "out"].map(|forward| kw(forward, INVERTER, FORWARD, 2_000)), [-2.0, 2.0]);
+    assert_eq!([FORWARD, REVERSE, 0].map(|flow| kw("out", METER, flow, 2_000)), [-2.0, 2.0, -2.0]);
+}
+
+#[test]
+fn phases_are_summed_as_old_as_the_oldest_and_a_direction_that_is_no_longer_posted_is_left_out() {
+    let of = |phase, flow, watts, age| reading(METER, (WATTS, phase, flow), watts, age);
+    let posts = [
+        of(128, FORWARD, 900, 300),
+        of(64, REVERSE, 2_000, 300),
+        of(32, REVERSE, 5_000, 900),
+        of(128, REVERSE, 1_000, 0),
+    ];
+    assert_eq!(sample(&hear("", &posts), SITE), Some((vec![3.0], 305)));
+    let both_ways = [of(0, FORWARD, 500, 0), of(0, REVERSE, 2_000, 0), of(128, REVERSE, 700, 0)];
+    assert_eq!(sample(&hear("", &both_ways), SITE), Some((vec![1.5], 5)));
+}
+
+#[test]
+fn a_voltage_is_the_highest_and_the_lowest_live_phase_of_the_site_and_the_inverter() {
+    let of = |role, phase, volts| reading(role, (VOLTS, phase, 0), volts, 0);
+    let posts =
+        [of(METER, 129, 220), of(METER, 65, 190), of(METER, 33, 0), of(METER, 132, 380), of(INVERTER, 129, 210)];
+    assert_eq!(sample(&hear("", &posts), VOLTAGE), Some((vec![1.1, 0.95], 5)));
+    assert_eq!(sample(&hear("", &[of(METER, 0, 400)]), VOLTAGE), None);
+}
+
+#[test]
+fn what_it_could_produce_is_its_power_and_the_reserve_of_about_that_time() {
+    let mut telemetry = hear("", &[reading(INVERTER, (WATTS, 0, REVERSE), 2_000, 300)]);
+    for (age_s, values) in [(900, vec![2.0]), (0, vec![2.0, 4.5])] {
+        let fields = [("readingTime", NOW - age_s), ("statWAvail", 2_500)];
+        let fields = fields.map(|(name, value)| (name, Field::Number(Number::from_integer(value).unwrap())));
+        telemetry.hear_form(FormKind::Availability, &fields.into(), &row(""), MOMENT);
+        assert_eq!(sample(&telemetry, POWER), Some((values, 305)));
+    }
+}

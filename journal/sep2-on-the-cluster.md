@@ -1,0 +1,71 @@
+# IEEE 2030.5 as a driver of the running cluster
+
+[The protocol](sep2-server.md) was built behind a stand-in. This entry is about `crates/control/utility`, which puts real gateways behind it. One constraint shaped most of it: no plan and no
+message between nodes could change, so that every simulated run stayed the same.
+
+## Many gateways, and one loop
+
+A gateway had four threads: control, disk, drivers and watchdog. 500 feeders would have had 2,000.
+
+| option | |
+| --- | --- |
+| One gateway for the whole server | Rejected on paper. A gateway belongs to one site, and its assignment may have 1 MB. |
+| A second loop, as the plant has | Rejected. Starts, stops, disks and keys would have been written twice. |
+| **The daemon's own loop as a `step`, with a `Driver` for its equipment** | Chosen. A socket's epoll descriptor can itself be waited for, so each daemon is a tokio task. Stopping became three stages, so that all stop at once. Disk work is handed to whoever runs it. |
+
+Clients have other threads than gateways, since a gateway that is 20 ms late counts itself as overloaded.
+
+## Where a registration is saved
+
+| option | |
+| --- | --- |
+| A patch of the grid model | It needs the role `administer`, on a machine that faces the internet. |
+| A program of the server's own, with only facts | A key that may deploy a program may claim any device. |
+| Facts that each program declares | My first design. But a change to an `everywhere` fact replans the whole grid, a fact at a device keeps that device from being deleted, and `check` warns that nothing reads them. |
+| **Three facts that the keepers know without a declaration** | Chosen. They already kept rows that no program declares, so it took 15 lines. The server's key is limited to those facts. |
+
+The server reads the end of the history each second, and fetches the model or the facts only after a record that could touch them. Its own saves are skipped.
+
+Saving each batch as soon as the last was saved made 2,039 revisions in a minute for 10,000 clients, and each revision reseals some slices. The gap is now 50 ms for each request of the last batch, up to a second.
+A fixed second would have made an aggregator that registers 10,000 devices in turn take three hours.
+
+## One server at a time
+
+Permits do not fence a second copy of a gateway: "never run two" was the operator's job. A server's spare is exactly such a copy.
+
+| rule | why not |
+| --- | --- |
+| Serve until the keepers name another | A server that is cut off or paused never hears that. |
+| Serve only within 4 s of the leader's word | Keepers would be on the control path, and every client would fall to its default when they were down. |
+| **That, or within 4 s of a reply from a host that has not refused our session since the leader's word** | Chosen. A host has one session for each name, so a successor's handshake makes every host refuse the old server. The new one waits 5 s. |
+
+A gateway that has been refused while its server has no tenure keeps quiet, or it would take its sessions back. The disk remembers its claim, so a machine that reboots does not take the seat from its successor.
+
+Two costs remain. If all the hosts of all its gateways restart while there is no leader, the server waits for one, as a gateway that starts does. And a server that is cut off together with some hosts, which its successor cannot reach,
+cannot tell that from dead keepers. No rule can have both there, and I kept control.
+
+## A calm lease is too old
+
+The rule that a lease of two polls leaves no gap assumed that a lease is never more than half a poll old. A calm scope renews when a sixth is left, so with the shortest lease a control would have been shorter than a poll.
+Allowing for that would have made the shortest lease about eight polls. The driver instead asks for a renewal at a period that follows from the lease and the poll, by the request that a gateway makes before it stops. Gateways of one site ask in phase.
+
+The compiler refuses a shorter lease, and not the server, so that `check` and a deploy say so. That is why `poll_s` is a column of the grid. It looks only at devices that the program claims, so a named program with a lease of 2 s can share their table.
+The column is `sep2`, and not `lfdi`, since a grid in force may have an `lfdi` for other reasons and must go on compiling.
+
+## Future controls only tighten
+
+Utilities publish envelopes above the default, a day ahead. A device would follow those with the cluster dead, through any tag or stop, which is what a lease is there to prevent. So a row is published only so far as it tightens the fail-safe.
+That is what a schedule already does at a gateway that is cut off. To let a home export more through an outage, lengthen the lease, up to an hour.
+
+## What real clients showed
+
+- **I answered 503 while a device's setpoints were not yet known.** `py20305` registered a second after the server began, met that in its discovery, and stayed uncontrolled for the two minutes that I waited. It retries a failed connection, and not a status.
+  Such a request now waits for 4 s, and is then hung up on. So is every request to a server without tenure.
+- **A `power` that no rule reads counted for 1.5 s,** so `status` called each home too slow, and the history had no energy. A driver can now say how long its samples stand for operators.
+- **The historian held a reading against the present limit,** however old it was. For a slow one it now takes the driver's verdict.
+- `py20305` calls an inverter's output *forward* in one mode and negative in another, and the standard's forward is into the premises. No rule fits all. Without the column `forward`, an inverter's power is its magnitude, which is right for anything that only generates.
+- A client does not respond to its default control. So under an override even a fail-safe is sent as a control, or a stop could never be confirmed.
+
+## Not built
+
+Subscriptions; several servers for one cluster; metrics of the server's own, beyond each gateway's; `power(limit_kw)`; readings that outlast a restart.
