@@ -28,6 +28,8 @@ const SOCKETS_FOR_A_THREAD: usize = 125;
 const RECEIVE_BUFFER: usize = 4 << 20;
 /// How soon an idle thread notices that it should stop.
 const IDLE_MS: u8 = 100;
+/// A busy thread sleeps this long at a time, and then does all that has gathered. Waking it for each packet cost more than the packet.
+const GATHERING: Duration = Duration::from_millis(1);
 const TIMER: u64 = u64::MAX;
 
 pub struct Relay {
@@ -127,8 +129,10 @@ impl Worker {
 
     fn run(mut self) -> io::Result<Lag> {
         let (mut events, mut buffer) = ([EpollEvent::empty(); 32], vec![0; usize::from(u16::MAX)]);
+        let mut ready = 0;
         while !self.shared.stopping.load(Ordering::Relaxed) {
-            let ready = match self.epoll.wait(&mut events, IDLE_MS) {
+            let patience = if ready > 0 { 0 } else { self.rest()? };
+            ready = match self.epoll.wait(&mut events, patience) {
                 Err(Errno::EINTR) => 0,
                 other => other?,
             };
@@ -136,9 +140,23 @@ impl Worker {
             for event in events[..ready].iter().filter(|event| event.data() != TIMER) {
                 self.receive(event.data() as usize, &mut buffer);
             }
-            self.deliver()?;
+            self.deliver();
         }
         Ok(self.lag)
+    }
+
+    /// Lets packets gather if one is about to be due, and otherwise sets the timer. Says how long to wait for a packet, in ms.
+    fn rest(&mut self) -> io::Result<u8> {
+        let Some(due) = self.held.peek().map(|packet| packet.0.due) else { return Ok(IDLE_MS) };
+        let wait = due.saturating_sub(self.shared.origin.elapsed());
+        if wait <= GATHERING {
+            std::thread::sleep(GATHERING);
+            return Ok(0);
+        }
+        if self.timer_at.replace(due) != Some(due) {
+            self.timer.set(Expiration::OneShot(wait.into()), TimerSetTimeFlags::empty())?;
+        }
+        Ok(IDLE_MS)
     }
 
     fn receive(&mut self, to: usize, buffer: &mut [u8]) {
@@ -150,14 +168,11 @@ impl Worker {
         self.held.extend(copies.map(packet));
     }
 
-    /// Sends on all that is due, and sets the timer for what is next.
-    fn deliver(&mut self) -> io::Result<()> {
+    /// Sends on all that is due.
+    fn deliver(&mut self) {
         while let Some(due) = self.held.peek().map(|packet| packet.0.due) {
             let now = self.shared.origin.elapsed();
             if due > now {
-                if self.timer_at.replace(due) != Some(due) {
-                    self.timer.set(Expiration::OneShot((due - now).into()), TimerSetTimeFlags::empty())?;
-                }
                 break;
             }
             let Reverse(packet) = self.held.pop().expect("it was just seen");
@@ -170,7 +185,6 @@ impl Worker {
                 self.held.push(Reverse(Packet { due, has_arrived: true, ..packet }));
             }
         }
-        Ok(())
     }
 }
 
