@@ -42,6 +42,8 @@ pub struct FieldGateway {
     pub clock: Clock,
     /// The time of its earliest `Wake` on the agenda.
     pub timer: Time,
+    /// When it has last asked to be woken, which may be later than that.
+    pub due: Time,
     pub is_cut: bool,
     pub is_disk_full: bool,
     /// The row of the controller that it is behind, if it has no link of its own.
@@ -99,6 +101,7 @@ impl FieldGateway {
             reached: Default::default(),
             clock,
             timer,
+            due: Time(0),
             is_cut,
             is_disk_full,
             wired_to: None,
@@ -326,6 +329,7 @@ impl FieldGateway {
     /// Gives a time at which it must be woken, unless it will be by then anyway.
     pub fn advance(&mut self, now: Time, behind: Duration) -> Option<Time> {
         if let Some(due) = self.rival.as_mut().map(|rival| rival.advance(now)) {
+            self.due = due;
             return self.wake_by(now, due);
         }
         let process = self.process.as_deref_mut().filter(|process| process.backlog.is_none())?;
@@ -342,10 +346,13 @@ impl FieldGateway {
         process.followed.note_turns(&mut self.obedience.rows.turns, now, process.started, &process.gateway);
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
         let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
+        self.due = due;
         self.wake_by(now, due)
     }
 
-    fn wake_by(&mut self, now: Time, due: Time) -> Option<Time> {
+    /// Gives the time, unless it will be woken by then anyway.
+    pub fn wake_by(&mut self, now: Time, due: Time) -> Option<Time> {
+        self.due = self.due.min(due);
         let due = due.max(Time(now.0 + 1));
         let is_needed = due < self.timer || self.timer <= now;
         self.timer = if is_needed { due } else { self.timer };
