@@ -21,6 +21,7 @@ impl Time {
 }
 
 impl From<Duration> for Time {
+    #[inline]
     fn from(since_start: Duration) -> Time {
         Time(0) + since_start
     }
@@ -29,6 +30,7 @@ impl From<Duration> for Time {
 impl Add<Duration> for Time {
     type Output = Time;
 
+    #[inline]
     fn add(self, duration: Duration) -> Time {
         Time(self.0.saturating_add(duration.as_micros().try_into().unwrap_or(u64::MAX)))
     }
@@ -38,6 +40,7 @@ impl Add<Duration> for Time {
 impl Sub<Duration> for Time {
     type Output = Time;
 
+    #[inline]
     fn sub(self, duration: Duration) -> Time {
         Time(self.0.saturating_sub(Time::from(duration).0))
     }
@@ -47,6 +50,7 @@ impl Sub<Duration> for Time {
 impl Sub for Time {
     type Output = Duration;
 
+    #[inline]
     fn sub(self, earlier: Time) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

@@ -53,6 +53,7 @@ impl Number {
     }
 
     /// The nearest `f64`, so a number of up to 15 significant digits comes back the same from [`Number::from_f64`].
+    #[inline]
     pub fn to_f64(self) -> f64 {
         match self.0.abs() < EXACT_IN_F64 {
             true => self.0 as f64 / SCALE as f64,
@@ -60,6 +61,7 @@ impl Number {
         }
     }
 
+    #[inline]
     pub fn millionths(self) -> i64 {
         self.0
     }
@@ -132,6 +134,7 @@ impl Number {
 impl TryFrom<i64> for Number {
     type Error = Fault;
 
+    #[inline]
     fn try_from(millionths: i64) -> Result<Number, Fault> {
         if -LIMIT < millionths && millionths < LIMIT { Ok(Number(millionths)) } else { Err(Fault::OutOfRange) }
     }

@@ -58,11 +58,13 @@ impl Timing {
     }
 
     /// A setpoint's life from its oldest reading: what is promised, less the quarter of a percent that a slow clock could add.
+    #[inline]
     pub const fn lease(self) -> Duration {
         Duration::from_millis((self.lease_ms - self.lease_ms / 400) as u64)
     }
 
     /// The least gap between moves, which are changes that are not news.
+    #[inline]
     pub const fn pace(self) -> Duration {
         Duration::from_millis(self.pace_ms as u64)
     }
@@ -73,6 +75,7 @@ impl Timing {
     }
 
     /// Whether the next renewal may be too far off for anything to wait for.
+    #[inline]
     pub const fn is_long(self) -> bool {
         self.lease_ms > Timing::USUAL.lease_ms
     }
@@ -83,6 +86,7 @@ impl Timing {
     }
 
     /// What frames are sent and given up by. In a [watched](Timing::watched) scope only setpoints have the longer lease.
+    #[inline]
     pub const fn of_frames(self) -> Timing {
         if self.is_watched { Timing { lease_ms: Timing::USUAL.lease_ms, is_watched: false, ..self } } else { self }
     }

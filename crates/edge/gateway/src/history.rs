@@ -18,11 +18,13 @@ use poletop_protocol::history::{
 };
 use poletop_protocol::message::encode;
 use poletop_protocol::timing::PATIENCE;
+use smallvec::SmallVec;
 
 use crate::Instant;
 use crate::backlog::{Backlog, first_few};
 use crate::devices::Devices;
 use crate::inspect::Inspection;
+use crate::outputs::Port;
 use crate::tally::{Tally, rounded_ms};
 
 /// A question shows only that the period before was collected. So more than this many mean that a round has been missed.
@@ -50,6 +52,8 @@ pub struct History {
     was_cut_off: bool,
     /// By port.
     outputs: Vec<OutputTally>,
+    /// By port, while all are [plain](plain_value): the values that were last tallied, and how long they have stood since.
+    steady: Option<(SmallVec<[Number; 8]>, Duration)>,
     /// Each that has held any port at a bound in the open period, with those ports.
     overrides: Vec<(Arc<Override>, BTreeSet<u32>)>,
     inputs: Vec<InputName>,
@@ -94,6 +98,7 @@ impl History {
             tallied: now,
             was_cut_off: false,
             outputs: Vec::new(),
+            steady: None,
             overrides: Vec::new(),
             inputs: Vec::new(),
             closed: VecDeque::new(),
@@ -108,6 +113,31 @@ impl History {
     pub fn advance(&mut self, now: Instant, assigned: Revision, devices: &mut Devices, inspection: &Inspection) {
         // A gateway that was paused for longer cannot say what its equipment did.
         let watched = (now - self.tallied).min(PATIENCE);
+        let values = devices.outputs.ports().iter().map(|port| plain_value(port, self.tallied, inspection));
+        match &mut self.steady {
+            Some((last, time)) if values.clone().eq(last.iter().copied().map(Some)) => *time += watched,
+            _ => {
+                let steady = values.collect::<Option<_>>().map(|values| (values, Duration::ZERO));
+                self.end_the_steady_spell();
+                self.tally(watched, devices, inspection);
+                self.steady = steady;
+            }
+        }
+        self.tallied = now;
+        if self.is_over(now) {
+            self.close(now, assigned, devices);
+        }
+    }
+
+    fn end_the_steady_spell(&mut self) {
+        let Some((values, time)) = self.steady.take() else { return };
+        for (tally, value) in self.outputs.iter_mut().zip(values) {
+            tally.values.add(value, time);
+            tally.times[Control::Rule.place()] += time;
+        }
+    }
+
+    fn tally(&mut self, watched: Duration, devices: &mut Devices, inspection: &Inspection) {
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
         let mut new_causes = BTreeMap::new();
         for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
@@ -148,10 +178,6 @@ impl History {
             tally.last = Some((value, control));
         }
         devices.sensors.note_causes(&new_causes);
-        self.tallied = now;
-        if self.is_over(now) {
-            self.close(now, assigned, devices);
-        }
     }
 
     /// Ends the open period early.
@@ -175,6 +201,7 @@ impl History {
     }
 
     fn close(&mut self, now: Instant, assigned: Revision, devices: &mut Devices) {
+        self.end_the_steady_spell();
         let mut inputs = devices.sensors.sum_up(now);
         inputs.retain(|(input, _)| !devices.timetables.hides(&input.device, &input.name));
         let gaps = devices.timetables.take_gaps();
@@ -294,6 +321,13 @@ impl History {
         let is_due = std::mem::take(&mut self.must_be_saved) && self.to_unix_ms.is_some();
         is_due.then(|| self.page_of(self.after(self.asked_after).cloned().collect(), devices))
     }
+}
+
+/// What a leased output has in force, if that is from the rules of `main` and there is nothing else to say of it.
+fn plain_value(port: &Port, at: Instant, inspection: &Inspection) -> Option<Number> {
+    let (written, control) = port.control(at)?;
+    let is_plain = control == Control::Rule && !port.is_hold() && port.winning_program().is_main();
+    (is_plain && inspection.failure(port).is_none()).then(|| inspection.in_force(port, written))
 }
 
 fn ms(time: Instant) -> i64 {

@@ -14,6 +14,11 @@ use crate::Instant;
 
 pub type Columns = Arc<[Arc<str>]>;
 
+/// As `==`, which reads every name even of one and the same list.
+pub fn are_the_same(one: &Columns, other: &Columns) -> bool {
+    Arc::ptr_eq(one, other) || one == other
+}
+
 /// Since when a reading had these values, or was missing.
 pub type Stay = (Instant, Option<Values>);
 
@@ -48,11 +53,14 @@ impl Recent {
         while self.0.back().is_some_and(|(later, _)| *later > since) {
             self.0.pop_back();
         }
-        let row = values.map(|values| (columns.clone(), values));
-        if self.0.back().is_some_and(|(_, last)| *last == row) {
+        let is_a_repeat = |(_, last): &(Instant, Option<(Columns, Values)>)| match last {
+            Some((theirs, last)) => Some(last) == values.as_ref() && are_the_same(theirs, columns),
+            None => values.is_none(),
+        };
+        if self.0.back().is_some_and(is_a_repeat) {
             return;
         }
-        self.0.push_back((since, row));
+        self.0.push_back((since, values.map(|values| (columns.clone(), values))));
         if let Some(first) = self.0.len().checked_sub(4).filter(|&first| since - self.0[first].0 < span) {
             let least_telling = (first..first + 3).rfind(|&at| !self.stands_out(at, first)).unwrap_or(first + 2);
             self.0.remove(least_telling);

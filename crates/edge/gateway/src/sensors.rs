@@ -129,7 +129,7 @@ impl Sensors {
         self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
         self.settled = self.settled.max(until);
         self.assigned = self.first_due.keys().map(|key| (key.clone(), None)).collect();
-        self.sensors.iter_mut().for_each(|sensor| sensor.tally.declared = None);
+        self.sensors.iter_mut().for_each(|sensor| sensor.tally.declare(None));
     }
 
     fn follow_shelf_lives(&mut self, duties: &[Duty]) {
@@ -184,7 +184,7 @@ impl Sensors {
         let (key, declared) =
             ((input.device.clone(), input.known_name().clone()), Some((input.columns.clone(), ranges.clone())));
         if let Some(id) = self.ids.get(&key) {
-            self.sensors[id.0].tally.declared.clone_from(&declared);
+            self.sensors[id.0].tally.declare(declared.clone());
         }
         self.assigned.insert(key, declared);
     }
@@ -283,14 +283,14 @@ impl Sensors {
         sensor.recent.note(
             arrived,
             &sensor.columns,
-            (arrived < sensor.expires() || !was_missed).then(|| values.into()),
+            (arrived < sensor.expires() || !was_missed).then(|| Values::from_slice(values)),
         );
         // It has not been missed, and may be a slow sensor.
         if is_first && arrived < self.settled {
             sensor.awaited_until = taken + SLOW_READING_LIFE;
             self.settled = self.settled.max(sensor.awaited_until);
         }
-        sensor.sample = Some((taken, values.into()));
+        sensor.sample = Some((taken, Values::from_slice(values)));
         self.edition += 1;
     }
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use poletop_number::Number;
+use poletop_number::{Bounds, Number};
 use poletop_plan::Ranges;
 use poletop_protocol::history::{Cause, InputSummary, Spell, Spread};
 use poletop_protocol::leaf::Values;
+use smallvec::{SmallVec, smallvec};
 
 use crate::Instant;
-use crate::recent::Columns;
+use crate::recent::{Columns, are_the_same};
 
 /// A sample stands for this long, even if it counts as a reading for less. So slow equipment still has its energy counted.
 const LONGEST_STAND: Duration = Duration::from_secs(5);
@@ -35,11 +36,13 @@ pub type Declared = Option<(Columns, Ranges)>;
 #[derive(Default)]
 pub struct InputTally {
     /// The last sample, which stands until the next is taken.
-    standing: Option<(Instant, Columns, Values, Option<Cause>)>,
+    standing: Option<Standing>,
+    /// The latest samples, for as long as they have been of one kind. Most samples touch nothing but this.
+    run: Option<(Kind, SmallVec<[Tally; 2]>)>,
     /// For each set of columns that its samples have had, since equipment may leave a column out for a while. Those that
     /// are within their ranges are kept apart from the rest, so that a wild value does not spoil their mean.
     tallies: Vec<(Columns, bool, Vec<Tally>)>,
-    pub declared: Declared,
+    declared: Declared,
     /// What decides its device's `limit` now. A sample counts for the cause under which it was taken.
     pub cause: Option<Cause>,
     /// The samples that were within their ranges, once more.
@@ -49,12 +52,50 @@ pub struct InputTally {
     counted_until: Option<Instant>,
 }
 
+struct Standing {
+    since: Instant,
+    values: Values,
+    kind: Kind,
+    /// The place of each of its columns that has a range, with that.
+    ranges: SmallVec<[(usize, Bounds); 2]>,
+}
+
+/// All that samples are told apart by.
+#[derive(Clone)]
+struct Kind {
+    columns: Columns,
+    is_in_range: bool,
+    cause: Option<Cause>,
+}
+
+impl Kind {
+    fn is(&self, other: &Kind) -> bool {
+        are_the_same(&self.columns, &other.columns)
+            && (self.is_in_range, &self.cause) == (other.is_in_range, &other.cause)
+    }
+}
+
+impl Standing {
+    fn find_ranges(&mut self, declared: &Declared) {
+        let place_of = |name| self.kind.columns.iter().position(|it| it == name);
+        let declared = declared.iter().flat_map(|(names, ranges)| names.iter().zip(ranges.iter()));
+        self.ranges = declared.filter_map(|(name, range)| place_of(name).zip(*range)).collect();
+    }
+}
+
 impl Tally {
     /// The value was this for so long.
     pub fn add(&mut self, value: Number, time: Duration) {
         self.range = Some(self.range.map_or((value, value), |(least, most)| (least.min(value), most.max(value))));
         self.area += i128::from(value.millionths()) * time.as_micros() as i128;
         self.time += time;
+    }
+
+    fn merge(&mut self, other: &Tally) {
+        let widest = |(least, most): (Number, Number), (low, high)| (least.min(low), most.max(high));
+        self.range = self.range.into_iter().chain(other.range).reduce(widest);
+        self.area += other.area;
+        self.time += other.time;
     }
 
     fn ms(&self) -> u32 {
@@ -73,58 +114,82 @@ impl InputTally {
         InputTally { declared, ..InputTally::default() }
     }
 
-    fn is_in_range(&self, columns: &Columns, values: &[Number]) -> bool {
-        let declared = self.declared.iter().flat_map(|(names, ranges)| names.iter().zip(ranges.iter()));
-        declared
-            .filter_map(|(name, range)| Some(((*range)?, values[columns.iter().position(|it| it == name)?])))
-            .all(|(range, value)| range.contains(value))
+    pub fn declare(&mut self, declared: Declared) {
+        self.standing.iter_mut().for_each(|standing| standing.find_ranges(&declared));
+        self.declared = declared;
     }
 
     /// If the last sample stood too long before this one, nobody knows what happened in between. The last
     /// counted as a reading until it `expired`.
     pub fn add(&mut self, taken: Instant, expired: Instant, columns: &Columns, values: &[Number]) {
-        let from = self.counted_until.map_or(taken, |until| taken.max(until));
-        let last = self.standing.replace((from, columns.clone(), values.into(), self.cause.clone()));
         let is_late = expired <= taken;
-        let stood = |(since, ..): &(Instant, _, _, _)| !is_late || taken - *since <= LONGEST_STAND;
-        let Some((since, columns, values, cause)) = last.filter(stood) else {
-            return self.has_gap = true;
-        };
-        let is_in_range = self.is_in_range(&columns, &values);
+        self.has_gap |= is_late || self.standing.is_none();
+        if let Some(time) =
+            self.standing.as_ref().map(|it| taken - it.since).filter(|&it| !is_late || it <= LONGEST_STAND)
+        {
+            self.count_the_standing(time);
+        }
+        let (since, values) = (self.counted_until.map_or(taken, |until| taken.max(until)), Values::from_slice(values));
+        match &mut self.standing {
+            Some(last) if are_the_same(&last.kind.columns, columns) && last.kind.cause == self.cause => {
+                (last.since, last.values) = (since, values);
+            }
+            standing => {
+                let kind = Kind { columns: columns.clone(), is_in_range: true, cause: self.cause.clone() };
+                standing.insert(Standing { since, values, kind, ranges: SmallVec::new() }).find_ranges(&self.declared);
+            }
+        }
+    }
+
+    fn count_the_standing(&mut self, time: Duration) {
+        let Some(Standing { values, kind, ranges, .. }) = &mut self.standing else { return };
+        kind.is_in_range = ranges.iter().all(|&(place, range)| range.contains(values[place]));
+        let ended = self.run.take_if(|(earlier, _)| !earlier.is(kind));
+        let (_, tallies) = self.run.get_or_insert_with(|| (kind.clone(), smallvec![Tally::default(); values.len()]));
+        tallies.iter_mut().zip(values).for_each(|(tally, value)| tally.add(*value, time));
+        if let Some((kind, tallies)) = ended {
+            self.file(kind, &tallies);
+        }
+    }
+
+    /// Adds a run to the period's totals.
+    fn file(&mut self, Kind { columns, is_in_range, cause }: Kind, run: &[Tally]) {
+        let add_to = |tallies: &mut Vec<Tally>| tallies.iter_mut().zip(run).for_each(|(sum, part)| sum.merge(part));
         if let Some(cause) = cause.filter(|_| is_in_range) {
-            self.add_under(cause, &columns, &values, taken - since);
+            match self.by_cause.iter().position(|it| it.0 == cause && it.1 == columns) {
+                Some(at) => add_to(&mut self.by_cause[at].2),
+                None if self.by_cause.len() < MOST_CAUSES => self.by_cause.push((cause, columns.clone(), run.to_vec())),
+                None => {}
+            }
         }
-        let at =
-            self.tallies.iter().position(|it| it.0 == columns && it.1 == is_in_range).unwrap_or(self.tallies.len());
-        self.has_gap |= is_late || at == MOST_SETS_OF_COLUMNS;
-        if at == self.tallies.len() && at < MOST_SETS_OF_COLUMNS {
-            self.tallies.push((columns, is_in_range, vec![Tally::default(); values.len()]));
+        match self.tallies.iter().position(|it| it.0 == columns && it.1 == is_in_range) {
+            Some(at) => add_to(&mut self.tallies[at].2),
+            None if self.tallies.len() < MOST_SETS_OF_COLUMNS => {
+                self.tallies.push((columns, is_in_range, run.to_vec()))
+            }
+            None => self.has_gap = true,
         }
-        let tallies = self.tallies.get_mut(at).into_iter().flat_map(|(.., tallies)| tallies);
-        tallies.zip(values).for_each(|(tally, value)| tally.add(value, taken - since));
+    }
+
+    fn end_the_run(&mut self) {
+        if let Some((kind, tallies)) = self.run.take() {
+            self.file(kind, &tallies);
+        }
     }
 
     /// A sample that counts for longer than most may stand for whole periods, so each period takes its share as it ends.
     pub fn count_until(&mut self, now: Instant, (taken, expires): (Instant, Instant)) {
         let life = expires - taken;
-        let is_long = |(since, ..): &&(Instant, _, _, _)| (*since..expires).contains(&now) && life > LONGEST_STAND;
-        if let Some((_, columns, values, _)) = self.standing.as_ref().filter(is_long).cloned() {
-            self.add(now, expires, &columns, &values);
+        let is_long = |it: &&Standing| (it.since..expires).contains(&now) && life > LONGEST_STAND;
+        if let Some(Standing { values, kind, .. }) = self.standing.as_ref().filter(is_long) {
+            self.add(now, expires, &kind.columns.clone(), &values.clone());
             self.counted_until = Some(now);
         }
     }
 
-    fn add_under(&mut self, cause: Cause, columns: &Columns, values: &[Number], time: Duration) {
-        let at = self.by_cause.iter().position(|it| it.0 == cause && it.1 == *columns).unwrap_or(self.by_cause.len());
-        if at == self.by_cause.len() && at < MOST_CAUSES {
-            self.by_cause.push((cause, columns.clone(), vec![Tally::default(); values.len()]));
-        }
-        let tallies = self.by_cause.get_mut(at).into_iter().flat_map(|(.., tallies)| tallies);
-        tallies.zip(values).for_each(|(tally, &value)| tally.add(value, time));
-    }
-
     /// What was measured under each cause since the period began. It is nothing if there has been only the present one.
     pub fn take_spells(&mut self) -> Vec<(Cause, Columns, Spell)> {
+        self.end_the_run();
         let has_changed = self.by_cause.iter().any(|(cause, ..)| Some(cause) != self.cause.as_ref());
         let spell = |(cause, columns, tallies): (_, _, Vec<Tally>)| {
             let means = tallies.iter().filter_map(|it| Some(it.spread()?.mean)).collect();
@@ -135,6 +200,7 @@ impl InputTally {
 
     /// Ends a period, with a summary for each set of columns. That of the reading that it ends with comes last.
     pub fn close(&mut self, columns: &Columns, last: Option<Values>) -> Vec<(Columns, InputSummary)> {
+        self.end_the_run();
         let has_gap = std::mem::replace(&mut self.has_gap, last.is_none()) || last.is_none();
         let summary = |tallies: &[Tally]| InputSummary {
             covered_ms: tallies.first().map_or(0, Tally::ms),

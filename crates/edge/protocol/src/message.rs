@@ -200,5 +200,6 @@ pub struct Receipt {
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("messages always encode")
+    // Most fit in this, and would otherwise be moved three times as they grow.
+    postcard::to_extend(value, Vec::with_capacity(64)).expect("messages always encode")
 }

@@ -18,13 +18,16 @@ const MOST_WHILE_HEARD: u32 = 2;
 pub struct Version {
     pub record: Arc<Record>,
     name: Name,
+    /// Whether it has anything that a host is needed for.
+    pub has_more_than_hosts: bool,
     /// It has the rows of this edition. That is 0 for one that was only read.
     pub edition: u64,
 }
 
 impl Version {
     pub fn of(record: Record, edition: u64) -> Version {
-        Version { name: record.name(), record: Arc::new(record), edition }
+        let has_more_than_hosts = super::record::has_more_than_hosts(&record);
+        Version { name: record.name(), has_more_than_hosts, record: Arc::new(record), edition }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -103,15 +106,21 @@ impl Exchange {
         self.has().map(|has| if has.name == own.name { own.edition } else { has.edition })
     }
 
-    /// When something is next to be said, if the controller is to have `own`, and a reply takes up to `timeout`. It was last `heard` then.
-    pub fn due(&self, own: Option<&Version>, timeout: Duration, heard: Option<Instant>) -> Instant {
-        let most = if heard > Some(self.sent_at) { MOST_WHILE_HEARD } else { MOST_DOUBLINGS };
-        let has_news = |has: &Version| own.is_some_and(|own| own.name != has.name);
+    /// Whether anything is to be said, if the controller is to have `own`.
+    pub fn is_open(&self, own: Option<&Version>) -> bool {
         match &self.theirs {
-            Theirs::Shown(_) => Instant::NEVER,
-            Theirs::Read { has, sent: None } if !has_news(has) => Instant::NEVER,
-            _ if self.tries == 0 => Instant::LONG_AGO,
-            _ => self.sent_at + timeout * 2_u32.pow(self.tries.saturating_sub(QUICK_TRIES).min(most)),
+            Theirs::Shown(_) => false,
+            Theirs::Read { has, sent: None } => own.is_some_and(|own| own.name != has.name),
+            _ => true,
+        }
+    }
+
+    /// When that is due, if a reply takes up to `timeout`. The controller was last `heard` then.
+    pub fn due(&self, timeout: Duration, heard: Option<Instant>) -> Instant {
+        let most = if heard > Some(self.sent_at) { MOST_WHILE_HEARD } else { MOST_DOUBLINGS };
+        match self.tries {
+            0 => Instant::LONG_AGO,
+            tries => self.sent_at + timeout * 2_u32.pow(tries.saturating_sub(QUICK_TRIES).min(most)),
         }
     }
 

@@ -105,22 +105,25 @@ impl Holders {
         for (&id, exchange) in &mut self.exchanges {
             let is_host = hosts.ids().any(|host| host == id);
             let is_wanted = |own: &&Version| match is_host {
-                true => record::has_more_than_hosts(&own.record) || exchange.has().is_some_and(|it| !it.is_empty()),
+                true => own.has_more_than_hosts || exchange.has().is_some_and(|it| !it.is_empty()),
                 false => self.pole == Some(id) && has_a_permit && !out.links.is_strained(),
             };
             let own = self.own.as_ref().filter(is_wanted);
+            if !exchange.is_open(own) {
+                continue;
+            }
             // No jump waits for the pole, so a busy row costs it one patch for each routine check-in.
             let is_current = |(has, own): (&Version, &Version)| record::has_the_same_hosts(&has.record, &own.record);
             let may_wait = !is_host && exchange.has().zip(own).is_some_and(is_current);
             let rests_until = if may_wait { exchange.sent_at + ROUTINE } else { Instant::LONG_AGO };
             let (timeout, heard) = (out.links.timeout(id) + out.links.queueing(), out.links.heard(id));
-            if exchange.due(own, timeout, heard).max(rests_until) <= out.now
+            if exchange.due(timeout, heard).max(rests_until) <= out.now
                 && let Some(talk) = exchange.say(own, out.now)
             {
                 let twice = is_host && out.links.is_lossy() && !out.links.is_strained();
                 out.links.send_copies(id, Message::Record(talk), twice);
             }
-            out.wake_by(exchange.due(own, timeout, heard).max(rests_until));
+            out.wake_by(exchange.due(timeout, heard).max(rests_until));
         }
     }
 }

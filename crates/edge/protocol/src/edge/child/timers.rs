@@ -106,7 +106,7 @@ impl Child {
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
             Timer::Copy => (!self.copies.is_empty()).then_some(self.copy_due),
-        };
+        }?;
         // On slow links a lease has no time to spare for that.
         let spares_a_crowd =
             self.role == Role::Aggregator && self.rhythm.is_some_and(|it| it.is_crowded && it.depth < SOONEST);
@@ -116,7 +116,7 @@ impl Child {
             Timer::Renewal | Timer::Move | Timer::Awaited if spares_a_crowd => SOONEST,
             _ => Duration::ZERO,
         };
-        let time = time?.max(self.sent_at() + schedule.hold_off().max(gap));
+        let time = time.max(self.sent_at() + schedule.hold_off().max(gap));
         Some(if matches!(timer, Timer::Echo | Timer::Alarm) { time.max(self.may_try_from(schedule)) } else { time })
     }
 
