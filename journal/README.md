@@ -278,6 +278,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 - [How a gateway knows that a cut has no older reading](no-older-cut.md)
 - [A proof of order that cannot overflow](a-proof-of-order.md): the design and its model
 - [Floors and marks](floors-and-marks.md): that proof as it was built
+- [Racing twins](racing-twins.md): why a change of route costs half a second, and how nodes avoid one
 - [Nobody does without a reading that is known to be alive](known-to-be-alive.md), in part: see [claims](claims.md#an-answer-in-doubt-may-tighten)
 - [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
 - [A reserve in the lease](reserve-in-the-lease.md)

@@ -78,6 +78,8 @@ So the reserve on slow hops is as it was.
 
 ## Open
 
+[Racing twins](racing-twins.md) has since found why twins could not join answers, and cured most of that.
+
 - **A twin often cannot join its parent's answer,** when that names another twin's choice. Frames that came to one host alone are not mirrored, and a parent now keeps to one twin for longer. In the tree of five levels one draw of 23 had a lapse for that.
   Mirroring each reply to a call with the choice that uses it took refusals from 35 to 21 in three draws, and unjoined answers from 2,514 to 2,355. That is too little evidence, and it would change the packets of every failover.
 - Where no child's rows have changed for 2 s, an upward frame need not wait either. With no keeping to a host for equal rows, that halved the old answers on links that hold packets back, in two draws.
