@@ -71,6 +71,7 @@ Mostly in `protocol`, `part` and `controller`.
 - [A restarted pole's small slices waited for a stream](small-slices-waited-for-a-stream.md)
 - [A first request waited as long as a repeat](a-first-request-waited-as-a-repeat.md)
 - [A site with no gateways aged every lease of its scope](a-site-with-no-gateways-aged-every-lease.md)
+- [Two margins: a run of loss on one radio, and gateways that go dark together](margins-on-harsh-links-and-with-dark-gateways.md)
 - [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)
 
 ## Links, clocks and traffic

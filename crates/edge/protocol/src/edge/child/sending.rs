@@ -41,6 +41,7 @@ impl Child {
             _ if self.asks_in_vain() => Kind::Urgent,
             Timer::News => Kind::News,
             Timer::Echo | Timer::Alarm => Kind::Urgent,
+            _ if self.is_losing_answers(&schedule, now) => Kind::Urgent,
             Timer::Renewal | Timer::Move | Timer::Awaited => Kind::Plain,
         };
         self.flying.retain(|&sent| now - sent < schedule.hop);
@@ -93,6 +94,15 @@ impl Child {
             }
         }
         !ranks.is_empty()
+    }
+
+    /// Whether a gateway on a slow link has heard no host for too long, and the alarm would ring before its next frame. That would
+    /// leave no time for a reply, so this frame is the urgent one, and each host repeats its answer.
+    fn is_losing_answers(&self, schedule: &Schedule, now: Instant) -> bool {
+        (self.role == Role::Gateway && self.measurement.is_none() && schedule.repeat_gap().is_some())
+            && self.answer.is_some()
+            && now - self.heard >= SOONEST
+            && now + TICK >= self.answers_oldest() + schedule.alarm
     }
 
     /// A radio loses together all that it is given at once. So where a gateway's leases hang on its copies, they go one by one.

@@ -78,6 +78,8 @@ struct Rig {
     /// By host.
     last_replies: [Option<Note>; 4],
     oldest_answer: Duration,
+    /// By how much its siblings' readings are older than its own.
+    siblings_ms: u32,
 }
 
 impl Rig {
@@ -94,6 +96,7 @@ impl Rig {
             replies: Vec::new(),
             last_replies: Default::default(),
             oldest_answer: Duration::ZERO,
+            siblings_ms: 0,
         };
         rig.run(SECOND * 5);
         rig
@@ -135,7 +138,8 @@ impl Rig {
             panic!("a child sends frames up")
         };
         let (host, missing) = (self.hosts[rank], (self.hosts[rank] == Host::Partial).into());
-        let answer = Dated { age_ms, frame: Arc::new(Frame { missing, ..Frame::clone(&frame) }) };
+        let answer =
+            Dated { age_ms: age_ms + self.siblings_ms, frame: Arc::new(Frame { missing, ..Frame::clone(&frame) }) };
         let down = Header::Down(Down { echo: Some(up.number), is_call: false, terms: Some(self.rhythm.terms(now)) });
         let sender = Sender { id: NodeId(rank as u64), is_gateway: false, boot: 1, sent: now };
         let arrives = now + if let Host::Slow(delay) = host { delay } else { HOP };
@@ -278,6 +282,24 @@ fn another_hosts_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_yo
     assert_eq!(wait(500, |it| it.news = 1), 0);
     assert_eq!(wait(500, |it| it.rows = Default::default()), 0, "it only renews");
     assert_eq!(wait(700, |it| it.oldest = it.oldest + TICK * 2), 0, "its own is far behind");
+}
+
+#[test]
+fn on_a_slow_link_a_gateway_that_hears_nobody_is_urgent_while_a_reply_can_still_save_its_lease() {
+    let (mut rig, hop) = (Rig::new(), Duration::from_millis(300));
+    rig.rhythm = Rhythm::at_root(Timing::USUAL, [(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
+    (rig.wire.hop, rig.hosts, rig.siblings_ms) = (hop, [Host::Slow(hop); 4], 700);
+    let first_urgent = |rig: &Rig| {
+        let is_urgent = |note: &Note| matches!(note.header, Header::Up(up) if up.kind == Kind::Urgent);
+        rig.wire.sent.iter().find(|(.., note)| is_urgent(note)).map(|&(at, ..)| at)
+    };
+    rig.run(SECOND * 3);
+    rig.run(SECOND * 3);
+    assert_eq!(first_urgent(&rig), None);
+    rig.hosts.fill(Host::Dead);
+    rig.run(SECOND);
+    let age = first_urgent(&rig).unwrap() - rig.child.answer().unwrap().frame.oldest;
+    assert!(age + 2 * hop < Timing::USUAL.lease(), "{age:?}");
 }
 
 #[test]
