@@ -18,3 +18,21 @@ In the traces that gave 15 to 20 more tries in the lease's last 400 ms, and one 
 | **after 250 ms** | 17 | 2 | 1 | 56,759 |
 
 These are small counts, and the one lapse was not traced. It costs 3% more bytes on harsh links, and none on quick ones.
+
+## A fuller answer led away from the host in use
+
+While a gateway is dark, a total's answers grow 1.5 s old. Suppose that another gateway comes back just then, and a standby's answer has it 4 ms before that of the host in use. A part or a gateway took the standby's, which was in order, and the count changed.
+The next younger answers came from the host in use, and were refused until they were proved against the standby's. That took 0.5 s, which the lease no longer had.
+
+Now a standby's answer that has no news and is no younger waits for the host in use: 100 ms at a gateway, and one round of the tree at a part.
+
+| bystanders of `gateways_that_go_dark_together…` | draws | over 1.8 s | over 1.9 s | lapses |
+| --- | --- | --- | --- | --- |
+| before | 200 | 177 | 24 | 4, in one draw |
+| no answer waits for a proof | 40 | 41 | 14 | 0 |
+| only parts wait, and for moves too | 40 | 21 | 7 | 1 |
+| only gateways wait | 40 | 12 | 1 | 0 |
+| both | 200 | 66 | 5 | 0 |
+| **both, and only for a fuller answer** | 120 | 26 | 1 | 0 |
+
+The bytes are the same. A proof can still take half a second while gateways come and go, and that was not traced.

@@ -43,11 +43,23 @@ impl Child {
     pub fn waits_until(&self, new: &Heard) -> Instant {
         let own = self.advance.filter(|own| Some(own.host) == self.host() && own.host != new.host);
         let Some((own, held)) = own.zip(self.answer.as_ref()) else { return Instant::LONG_AGO };
+        if self.is_only_fuller(new, held) && new.frame.rows != held.frame.rows {
+            return new.came + TICK / 2;
+        }
         let only_moves = new.frame.rows != held.frame.rows
             && new.frame.differs_only_in_values(&held.frame)
             && !new.has_more_than(held);
         let may_wait = only_moves && new.frame.oldest - own.oldest < 2 * SOONEST;
         if may_wait { (own.came + 2 * TICK).min(held.frame.oldest + LEAST_LIMIT) } else { Instant::LONG_AGO }
+    }
+
+    /// Whether a standby's answer adds nothing but a gateway to its own host's. That host usually has as much a moment later.
+    /// To leave it costs little, but the way back needs a proof, and these readings leave the leases no more time for that.
+    fn is_only_fuller(&self, new: &Heard, held: &Heard) -> bool {
+        (held.rank == self.chosen && new.rank > self.chosen)
+            && new.frame.fullness_beside(&held.frame).is_gt()
+            && new.frame.news <= held.frame.news
+            && new.frame.oldest - held.frame.oldest < TICK / 2
     }
 
     /// A note has come. That ends an outage if every host has been tried in vain since the last.
@@ -85,11 +97,8 @@ impl Child {
         // Outputs may be unable to use the one that is held, so there is nothing to wait for.
         let was_unproved = self.in_order.is_some();
         self.in_order.take_if(|it| answer.follows(it));
-        match self
-            .answer
-            .as_ref()
-            .filter(|held| !was_unproved && !answer.is_from_same_start(held) && !answer.follows(held))
-        {
+        let may_wait = |held: &Heard| !answer.follows(held) || self.is_only_fuller(&answer, held);
+        match self.answer.as_ref().filter(|held| !was_unproved && !answer.is_from_same_start(held) && may_wait(held)) {
             Some(held) => unproved.put_off(answer, Favour::None, held, &rhythm),
             None => {
                 self.take(answer.clone());

@@ -285,6 +285,28 @@ fn another_hosts_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_yo
 }
 
 #[test]
+fn a_standbys_answer_that_is_only_fuller_waits_a_moment_at_a_gateway_and_at_a_part() {
+    let waits = |change: fn(&mut Frame)| {
+        let mut rig = Rig::new();
+        let mut own = rig.child.answer().unwrap().clone();
+        let (now, proofs) = (rig.wire.now, smallvec![own.proof()]);
+        own.frame = Arc::new(Frame { missing: 1, proofs, ..Frame::clone(&own.frame) });
+        rig.child.take(own.clone());
+        let mut frame = Frame { missing: 0, ..Frame::clone(&own.frame) };
+        frame.rows.push([1]);
+        change(&mut frame);
+        let other = Heard { host: NodeId(1), rank: 1, boot: 1, frame: Arc::new(frame), came: now };
+        assert!(other.follows(&own));
+        let at_a_gateway = rig.child.waits_until(&other) > now;
+        rig.child.take_if_in_order(other, &rig.wire);
+        [at_a_gateway, rig.child.answer() == Some(&own)]
+    };
+    assert_eq!(waits(|_| {}), [true; 2]);
+    assert_eq!(waits(|it| it.news = 1), [false; 2]);
+    assert_eq!(waits(|it| it.oldest = it.oldest + TICK), [false; 2]);
+}
+
+#[test]
 fn on_a_slow_link_a_gateway_that_hears_nobody_is_urgent_while_a_reply_can_still_save_its_lease() {
     let (mut rig, hop) = (Rig::new(), Duration::from_millis(300));
     rig.rhythm = Rhythm::at_root(Timing::USUAL, [(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
