@@ -98,9 +98,11 @@ impl Client {
         };
         self.poll(&mut connection, &places.programs).await?;
         fleet.tally.lock().unwrap().time("whole poll", due.elapsed());
+        connection.linger();
         if is_to_post || self.points.contains(&None) {
-            connection = Connection::open(fleet, server, own, Instant::now()).await?;
+            let mut connection = Connection::open(fleet, server, own, Instant::now()).await?;
             self.post(&mut connection, &places).await?;
+            connection.linger();
         }
         self.places = Some(places);
         Ok(())

@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
@@ -15,11 +16,13 @@ use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, SignatureScheme};
 use tokio::net::TcpSocket;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Fleet, seconds};
 
 const XML: &str = "application/sep+xml";
+/// Longer than the server lets a connection be idle.
+const LINGER: Duration = Duration::from_secs(10);
 
 pub struct Connection {
     fleet: Arc<Fleet>,
@@ -83,6 +86,14 @@ impl Connection {
         let (what, began) = self.due.take().map_or(("later request", began), |due| ("handshake and request", due));
         self.fleet.tally.lock().unwrap().time(what, began.elapsed());
         Ok(answer)
+    }
+
+    /// Most clients keep a connection until the server ends it, which costs that more than if they left.
+    pub fn linger(self) {
+        tokio::spawn(async move {
+            sleep(LINGER).await;
+            drop(self.sender);
+        });
     }
 
     pub async fn get(&mut self, path: &str) -> Result<String> {
