@@ -23,9 +23,9 @@ pub fn has_flat_trees(seed: u64) -> bool {
 pub const WITH_OVERRIDES: std::ops::Range<u64> = 70_000_000..80_000_000;
 
 /// And these have schedules.
-pub const WITH_SCHEDULES: std::ops::Range<u64> = 110_000_000..120_000_000;
+const WITH_SCHEDULES: std::ops::Range<u64> = 110_000_000..120_000_000;
 /// In these of them, the schedule bounds a fail-safe.
-pub const WITH_SCHEDULED_FAILSAFES: std::ops::Range<u64> = 118_000_000..119_000_000;
+const WITH_SCHEDULED_FAILSAFES: std::ops::Range<u64> = 118_000_000..119_000_000;
 
 /// These are of another kind altogether.
 pub const STEADY: std::ops::Range<u64> = 130_000_000..150_000_000;
@@ -42,6 +42,19 @@ pub const WITH_TIMES: std::ops::Range<u64> = 200_000_000..210_000_000;
 pub const WITH_PROGRAMS: std::ops::Range<u64> = 300_000_000..310_000_000;
 /// In these of them, each program declares its own times.
 const WITH_PROGRAMS_AND_TIMES: std::ops::Range<u64> = 305_000_000..310_000_000;
+
+/// The last million seeds with declared times, and with several programs, have a schedule that bounds a fail-safe.
+fn adds_a_schedule(seed: u64) -> bool {
+    (WITH_TIMES.contains(&seed) || WITH_PROGRAMS.contains(&seed)) && seed / 1_000_000 % 10 == 9
+}
+
+pub fn has_schedules(seed: u64) -> bool {
+    WITH_SCHEDULES.contains(&seed) || adds_a_schedule(seed)
+}
+
+pub fn has_scheduled_failsafes(seed: u64) -> bool {
+    WITH_SCHEDULED_FAILSAFES.contains(&seed) || adds_a_schedule(seed)
+}
 
 pub fn has_times(seed: u64) -> bool {
     WITH_TIMES.contains(&seed) || WITH_PROGRAMS_AND_TIMES.contains(&seed)

@@ -10,6 +10,7 @@ use poletop_scenario::{CALENDAR_S, Happening, ProgramText, Request, Scenario, ce
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::overrides::deploy;
+use crate::ranges::WITH_PROGRAMS;
 use crate::subject::Subject;
 use crate::trial::{add_lull, add_trouble};
 
@@ -22,7 +23,8 @@ pub fn add(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, boun
     let table = draws.pick(&["inverter", "inverter", "bus", "feeder"]);
     let table = if width_of(table, &plain).is_some() && !subject.ids(table).is_empty() { table } else { "bus" };
     let is_optional = draws.percent(50);
-    let scheduled = |plain: &ProgramText| with_a_schedule(plain, table, is_optional, bounds);
+    let is_shared = WITH_PROGRAMS.contains(&scenario.seed);
+    let scheduled = |plain: &ProgramText| with_a_schedule(plain, table, is_optional, bounds, is_shared);
     scenario.add(scenario.length, Happening::Operator(deploy(&scheduled(&plain), None)));
     scenario.length += Duration::from_secs(2);
     for _ in 0..2 {
@@ -59,9 +61,10 @@ fn thaw(scenario: &mut Scenario) {
 }
 
 /// Whether the program lacks the schedule, or the grid one of the file's devices.
-pub fn does_not_fit(file: &Sheet, Saved { program, grid, .. }: &Saved) -> bool {
-    let known = cells(grid, file.header().next().unwrap_or_default(), ["id"]).concat();
-    !program.text.contains(NAME) || (0..file.row_count()).any(|row| !known.contains(&file.cell(row, 0)))
+pub fn does_not_fit(file: &Sheet, saved: &Saved) -> bool {
+    let known = cells(&saved.grid, file.header().next().unwrap_or_default(), ["id"]).concat();
+    saved.programs().all(|it| !it.text.contains(NAME))
+        || (0..file.row_count()).any(|row| !known.contains(&file.cell(row, 0)))
 }
 
 fn width_of(table: &str, program: &ProgramText) -> Option<usize> {
@@ -69,17 +72,26 @@ fn width_of(table: &str, program: &ProgramText) -> Option<usize> {
     Some(program.relations[program.relation_named(table)?].columns.len())
 }
 
-fn with_a_schedule(program: &ProgramText, table: &str, is_optional: bool, bounds: bool) -> ProgramText {
+fn with_a_schedule(
+    program: &ProgramText,
+    table: &str,
+    is_optional: bool,
+    bounds: bool,
+    is_shared: bool,
+) -> ProgramText {
     let Some(width) = width_of(table, program) else { return program.clone() };
     let (device, optional) =
         (format!("{table}(D{})", ", _".repeat(width - 1)), if is_optional { " optional" } else { "" });
-    let mut rules = format!(
-        "schedule {NAME}({table}; kw: 0..1000) at {table}{optional}.\n\
-         output allowed({table}; kw: number) at {table}.\n\
+    let mut rules = format!("schedule {NAME}({table}; kw: 0..1000) at {table}{optional}.\n");
+    // Only an output with a `take` can be shared.
+    if !is_shared {
+        rules += &format!(
+            "output allowed({table}; kw: number) at {table}.\n\
          failsafe allowed(D, 0) if {device}.\n\
          allowed(D, Kw) if {NAME}(D, Kw).\n\
          allowed(D, 2000) if {device}, not {NAME}(D, _).\n"
-    );
+        );
+    }
     if bounds {
         rules += &format!(
             "output granted({table}; kw: number) at {table} take min.\n\
@@ -89,7 +101,10 @@ fn with_a_schedule(program: &ProgramText, table: &str, is_optional: bool, bounds
              most_allowed(max Kw) if {NAME}(_, Kw).\n"
         );
     }
-    ProgramText { name: program.name.clone(), text: rules + &program.text }
+    ProgramText {
+        name: program.name.clone(),
+        text: if is_shared { format!("{}\n{rules}", program.text) } else { rules + &program.text },
+    }
 }
 
 /// Rows of any length, with gaps and withdrawals. The calendar is behind the scenario by however long that was frozen.

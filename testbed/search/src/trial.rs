@@ -7,7 +7,7 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::ranges::{
-    STEADY, WITH_PROGRAMS, WITH_SCHEDULED_FAILSAFES, WITH_SCHEDULES, has_commands, has_long_absences, has_overrides,
+    STEADY, WITH_PROGRAMS, has_commands, has_long_absences, has_overrides, has_scheduled_failsafes, has_schedules,
     has_times, is_frantic, is_in_the_field, spares_nothing,
 };
 use crate::subject::Subject;
@@ -119,14 +119,8 @@ impl Trial {
         if temper == Temper::Rough && has_overrides(seed) {
             overrides::add(&mut scenario, &mut subject, &faults, draws);
         }
-        if temper == Temper::Rough && WITH_SCHEDULES.contains(&seed) {
-            crate::schedules::add(
-                &mut scenario,
-                &mut subject,
-                &faults,
-                WITH_SCHEDULED_FAILSAFES.contains(&seed),
-                draws,
-            );
+        if temper == Temper::Rough && has_schedules(seed) {
+            crate::schedules::add(&mut scenario, &mut subject, &faults, has_scheduled_failsafes(seed), draws);
         }
         if let Some(times) = &subject.times {
             times.slow_the_meters(&mut scenario);
@@ -135,9 +129,7 @@ impl Trial {
         Trial {
             scenario,
             temper,
-            may_be_refused: subject.is_second_edition
-                || WITH_PROGRAMS.contains(&seed)
-                || WITH_SCHEDULES.contains(&seed),
+            may_be_refused: subject.is_second_edition || WITH_PROGRAMS.contains(&seed) || has_schedules(seed),
         }
     }
 }
