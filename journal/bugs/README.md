@@ -104,6 +104,7 @@ Mostly in `protocol` and `daemon`.
 - [An ordinary day sent four times the bytes, and once collapsed](an-ordinary-day-collapsed.md)
 - [A gateway that had moved called its new host ever more seldom](a-moved-gateway-called-its-new-host-ever-more-seldom.md)
 - [Two faults of very slow links](two-faults-of-very-slow-links.md)
+- [Under a long lease, a witness whose clock had stood still too let a setpoint outlast its readings](a-witness-had-stood-still-too.md)
 
 ## Delivering and changing plans
 

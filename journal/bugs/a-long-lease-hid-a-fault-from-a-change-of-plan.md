@@ -23,6 +23,8 @@ That ends 2 s after the latest deadline. Hosts already give up a child that leav
 | Each 0.8 s | 4 of 60 | 662 |
 | **Not in replaced trees, and every host at 1.5 s** | 0 of 80 | 625 |
 
+Seed 309000020 then kept a restarted gateway in fail-safe until the next beat. It seems to have held an answer of the old plan, with its outputs already moved on. So an answer that lacks the new plan counts too. That was reasoned from the record, and the seed has since been redrawn.
+
 The first guess was that hosts should call a child whose frame lacks a plan's shares. That was not built, since it would not move a gateway off a host that is cut off and has never had the plan.
 
 **Test.** `a_fact_fails_nothing_safe_beside_a_dead_gateway_or_a_host_that_is_cut_off`, and the story `a_fact_fails_a_total_safe_as_poles_fail_in_turn_under_a_long_lease`.

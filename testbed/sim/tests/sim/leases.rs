@@ -2,7 +2,7 @@
 
 use poletop_language::Attachment;
 use poletop_record::{Source, Write};
-use poletop_scenario::{Fault, Happening, PlantEvent, Quantity, Request};
+use poletop_scenario::{Fault, Happening, PlantEvent, Quantity, Request, Who};
 
 use crate::field::{with_fault, with_fault_at};
 use crate::outcome::Outcome;
@@ -184,4 +184,15 @@ fn a_fact_fails_nothing_safe_beside_a_dead_gateway_or_a_host_that_is_cut_off() {
             outcome.assert_no_failsafe();
         }
     }
+}
+
+/// The dead gateway's last frame is from before the pause, and only other controllers could say how long ago that was.
+#[test]
+fn no_lease_outlasts_its_readings_when_every_controllers_clock_has_stood_still_while_the_gateways_were_down() {
+    let mut stage = with_fault_at("f1b2", declaring("lease 10 s.", village(CUT_IF_HOT, 14.0)), 3.0, KILL, 20.0);
+    for bus in poletop_scenario::cells(&stage.0.grid.clone(), "bus", ["id"]).concat() {
+        stage = with_fault_at(bus, stage, 4.0, KILL, 1.6);
+    }
+    stage.0.clocks_stop_in_pauses = true;
+    play(stage.fault(4.3, Fault::Pause, Who::All, 0.8));
 }

@@ -31,9 +31,12 @@ impl Leaf {
     fn is_held_up(&self, outputs: &Outputs, out: &Outside) -> bool {
         let newest = self.newest();
         let is_behind = |port: &Port| (Revision(1)..newest.revision()).contains(&port.basis.revision);
+        // Its outputs may have been moved on already, to their fail-safes.
+        let lacks_the_plan = || self.edge.answer().is_some_and(|it| it.frame.under(newest.charge.edition()).is_none());
+        let lacks_the_living = || newest.running.iter().any(|it| it.obedience.lacks_the_living);
         newest.charge.has_rare_answers()
             && newest.superseded.is_none()
             && out.now - newest.charge.started <= ROLLOUT + PATIENCE
-            && (newest.running.iter().any(|it| it.obedience.lacks_the_living) || newest.ports(outputs).any(is_behind))
+            && (lacks_the_plan() || lacks_the_living() || newest.ports(outputs).any(is_behind))
     }
 }

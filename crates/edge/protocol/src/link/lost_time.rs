@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_plan::NodeId;
 
-use super::Links;
+use super::{Connection, Links};
 use crate::Instant;
 use crate::timing::{PATIENCE, TICK};
 
@@ -21,11 +21,13 @@ impl Links {
 
     /// The age to give a peer for something from `then`. `None` if our clock may have lost time that nobody can show.
     pub(super) fn age_at(&self, peer: NodeId, then: Instant) -> Option<Duration> {
-        let (clock, now) = (&self.connection(peer)?.clock, self.now);
+        let (Connection { clock, is_gateway, .. }, now) = (self.connection(peer)?, self.now);
         clock.age(then, now).or_else(|| {
             // A younger frame would soon replace it, if it were not for a long lease.
             let met = Some(clock.known_from()).filter(|_| (PATIENCE..self.lease).contains(&(now - then)))?;
             let others = self.peers.values().filter_map(|peer| peer.connection.as_deref());
+            // Controllers may all be paused together, so on the last hop only a clock in the field counts.
+            let others = others.filter(|it| it.is_gateway || !is_gateway);
             let witnesses = others.filter(|it| it.dated >= met && !it.clock.is_ours(now));
             let before = witnesses.filter_map(|it| it.clock.rise_since(then, now)).take(2).max()?;
             Some(now - then + before + clock.rise_seen_since(met, now))
