@@ -140,6 +140,7 @@ Mostly in `controller`, `gateway` and `keeper`.
 - [A slow pole kept its gateways from every new plan](a-slow-pole-keeps-its-gateways-from-a-new-plan.md)
 - [An old plan's last write left the new one no time](an-old-plans-last-write-fails-the-new-one-safe.md)
 - [Brief facts were saved, and missed their latches](brief-facts-missed-their-latches.md)
+- [A deploy waited for the plans of programs that it replaced](a-deploy-waited-for-plans-of-replaced-programs.md)
 - [A change during an outage failed the healthy areas safe](change-during-an-outage-fails-healthy-areas-safe.md)
 - [A deploy at a large gateway gave short totals](deploy-at-a-large-gateway-gives-short-totals.md)
 - [A deploy on a calm grid set off a storm that fed itself](deploy-on-a-calm-grid-sets-off-a-storm.md)

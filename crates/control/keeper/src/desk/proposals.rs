@@ -78,7 +78,7 @@ impl Keeper {
     }
 
     pub(crate) fn note_applied(&mut self, index: u64) {
-        self.desk.publishing.note_saves(&self.raft.store().ledger.content);
+        self.desk.publishing.note_saves(&self.raft.store().ledger.content, self.desk.office.is_some());
         self.note_saves_to_issue();
         let proposals = &mut self.desk.proposals;
         let mut answers = std::mem::take(&mut proposals.unconfirmed);

@@ -3,6 +3,7 @@
 //! A revision has only one plan, since nobody takes a slice that is no newer than the one that it has. So if another build
 //! of the compiler makes another plan, that is not handed out until the leader has saved it as a revision of its own.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_controller::{Instant, Touched};
@@ -37,6 +38,7 @@ pub struct Publishing {
     /// What has been saved since then, up to these facts. A deploy that another replaces need never come into force.
     touched: Touched,
     compared: Facts,
+    last_deploy: Option<Revision>,
     /// That plan is not the one that was saved.
     is_of_another_build: bool,
     /// The first revision of those in a row that could not be compiled.
@@ -54,10 +56,14 @@ impl Publishing {
     }
 
     /// Call it whenever a step has been applied.
-    pub fn note_saves(&mut self, content: &Content) {
+    pub fn note_saves(&mut self, content: &Content, is_leader: bool) {
         let last = std::mem::replace(&mut self.compared, content.facts.clone());
-        let rows = content.facts.keys_changed_since(&last).into_iter();
-        self.touched.add(Touched { rows: rows.collect(), hides_a_save: false });
+        let rows = BTreeSet::from_iter(content.facts.keys_changed_since(&last));
+        let deploy = content.deploys.iter().rfind(|it| !it.is_patch).map(|it| it.revision);
+        let has_a_deploy = std::mem::replace(&mut self.last_deploy, deploy) != deploy;
+        // A follower has no other reason to read the programs.
+        let may_last = !rows.is_empty() && (!is_leader || content.remembers());
+        self.touched.add(Touched { rows, hides_a_save: false, may_last, has_a_deploy });
     }
 
     /// Whether this leader has made the plan of that revision, or a later one, or has failed to make it.

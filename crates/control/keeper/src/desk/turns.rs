@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_controller::{Bursts, DELIVERY, Instant};
-use poletop_language::{NamedRow, Relation, Role};
+use poletop_language::NamedRow;
 use poletop_plan::Revision;
 
 use crate::{Change, Keeper, MAX_REVISION, Request, Ticket};
@@ -49,9 +49,7 @@ impl Keeper {
 
     /// Whether the save has yet to begin. That matters only under a program on which a brief fact can have a lasting effect.
     pub(super) fn awaits_its_turn(&self, save: Revision) -> bool {
-        let remembers = |it: &Relation| matches!(it.role, Role::Hold | Role::State { .. });
-        self.desk.turns.begun < self.desk.publishing.revision_to_begin(save)
-            && self.ahead().content.overview().is_some_and(|program| program.relations.iter().any(remembers))
+        self.desk.turns.begun < self.desk.publishing.revision_to_begin(save) && self.ahead().content.remembers()
     }
 
     fn would_hide_a_save(&self, change: &Change) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_compiler::Lineage;
-use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program, Programs};
+use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program, Programs, Role};
 use poletop_plan::kept::Drops;
 use poletop_plan::{Contact, DeviceName, ProgramName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
@@ -389,6 +389,12 @@ impl Content {
     /// The overview alone, without the cost of reading the grid.
     pub fn overview(&self) -> Option<&Program> {
         self.model().and(Some(&self.programs.linked().ok()?.overview))
+    }
+
+    /// Whether a brief fact could have a lasting effect.
+    pub fn remembers(&self) -> bool {
+        let mut relations = self.overview().into_iter().flat_map(|program| &program.relations);
+        relations.any(|it| matches!(it.role, Role::Hold | Role::State { .. }))
     }
 
     /// Nearly as it is encoded, without a walk over the facts and the lineage.

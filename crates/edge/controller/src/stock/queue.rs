@@ -21,12 +21,17 @@ pub struct Touched {
     pub rows: BTreeSet<u64>,
     /// Whether one of them has replaced what another saved.
     pub hides_a_save: bool,
+    /// Whether a value that they have replaced could have had a lasting effect, by way of a state or a `hold` output.
+    pub may_last: bool,
+    pub has_a_deploy: bool,
 }
 
 impl Touched {
     pub fn add(&mut self, later: Touched) {
         self.hides_a_save |= later.hides_a_save || !self.rows.is_disjoint(&later.rows);
         self.rows.extend(later.rows);
+        self.may_last |= later.may_last;
+        self.has_a_deploy |= later.has_a_deploy;
     }
 }
 
@@ -62,6 +67,14 @@ pub struct Batch {
     pub last: Instant,
 }
 
+impl Batch {
+    fn absorb(&mut self, later: Batch) {
+        self.slices.extend(later.slices);
+        self.touched.add(later.touched);
+        self.last = later.last;
+    }
+}
+
 #[derive(Default)]
 pub struct Queue {
     /// Oldest first.
@@ -75,6 +88,25 @@ impl Queue {
     }
 
     pub fn add(&mut self, new: Batch) {
+        let has_a_deploy = new.touched.has_a_deploy;
+        self.append(new);
+        if has_a_deploy {
+            self.pass_over_replaced_programs();
+        }
+    }
+
+    /// Their plans would each start a tree that is about to end, and so hold the deploy up. Only a lasting effect is worth that.
+    fn pass_over_replaced_programs(&mut self) {
+        for mut batch in std::mem::take(&mut self.batches) {
+            batch.undoes_the_last &= batch.touched.may_last;
+            match self.batches.back_mut() {
+                Some(last) if !batch.undoes_the_last => last.absorb(batch),
+                _ => self.batches.push_back(batch),
+            }
+        }
+    }
+
+    fn append(&mut self, new: Batch) {
         let now = new.last;
         let has_room = self.batches.len() < MOST_BATCHES;
         let Some(open) = self.batches.back_mut() else { return self.batches.push_back(new) };
@@ -85,8 +117,27 @@ impl Queue {
         if must_end {
             return self.batches.push_back(Batch { undoes_the_last: true, ..new });
         }
-        open.slices.extend(new.slices);
-        open.touched.add(new.touched);
-        open.last = now;
+        open.absorb(new);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many plans come of a row that is saved three times, and then of one more save.
+    fn plans(may_last: bool, has_a_deploy: bool) -> usize {
+        let of_the_row = Touched { rows: [1].into(), may_last, ..Touched::default() };
+        let (mut queue, now) = (Queue::default(), Instant(0));
+        for touched in std::iter::repeat_n(of_the_row, 3).chain([Touched { has_a_deploy, ..Touched::default() }]) {
+            let (follows, slices) = Default::default();
+            queue.add(Batch { follows, slices, touched, undoes_the_last: false, first: now, last: now });
+        }
+        queue.batches.len()
+    }
+
+    #[test]
+    fn a_deploy_waits_for_the_brief_values_before_it_only_if_they_could_have_a_lasting_effect() {
+        assert_eq!([plans(false, false), plans(false, true), plans(true, true)], [3, 1, 3]);
     }
 }
