@@ -118,7 +118,10 @@ mod tests {
     fn neither_a_stream_of_slight_puts_nor_many_whole_plans_cost_a_compile_from_nothing() {
         let mut pace = Pace::new(10 * SECOND);
         for (is_whole, takes) in
-            [(false, SECOND / 200), (true, 8 * SECOND)].repeat(100).into_iter().chain([(false, SECOND / 200); 20_000])
+            [(false, SECOND / 200), (true, 8 * SECOND)]
+                .repeat(100)
+                .into_iter()
+                .chain(vec![(false, SECOND / 200); 20_000])
         {
             let attempt = |Attempt { is_afresh, .. }| (if is_afresh { Err(()) } else { Ok(()) }, takes);
             assert!(pace.run(Work::Put, |()| is_whole, attempt).is_ok());
