@@ -23,6 +23,7 @@ The driver turns a timestamp into a time on the socket's clock once, when the me
 - **A message from the future is refused, and remembered.** My first rule only refused it. But the broker retains it, and sends it again at the next subscription, perhaps just after its date. It would then pass for new.
   Remembering the latest such date would let one message from 2099 silence a meter for good. So the digests of a sensor's last 32 are kept.
 - **`clock_error_s` makes every reading older, and none newer.** Treating a date that is slightly ahead as "now" would hide that much of a delay. The default is 0, since any more would leave no life to an input with the default `fresh`.
+- A gateway gives an input that no program reads a life of 1.5 s, so a slow meter would be missing from the history until a rule used it. `every_s` lengthens that, and no setpoint can rest on it.
 - A count's size gives its unit, since the ranges of seconds and milliseconds since 1970 do not overlap for any date that could be fresh. A local time that comes twice is the earlier.
 - The machine's own clock is trusted as a gateway's is. One that is an hour slow would make an hour-old message new.
 
@@ -53,6 +54,7 @@ On a real cluster of two controllers and 40 gateways, with 10,000 meters under o
 ## What is not solved
 
 - A driver that restarts has forgotten which retained messages came from the future.
+- A meter whose retained message was long stale is listed as `TOO SLOW` for three times that age, though it has reported since.
 - The socket's clock begins at boot, so a reading from before then is dropped even if it is still fresh.
 - Nothing compares an input's name with the program's. A misspelt one shows only as a missing reading.
 - There is no Sparkplug, MQTT 5 or WebSocket, no metrics for Prometheus, and no systemd unit. Only Mosquitto has been tried.

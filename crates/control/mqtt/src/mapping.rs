@@ -36,6 +36,8 @@ pub struct InputConfig {
     time_zone: Option<String>,
     #[serde(default)]
     clock_error_s: f64,
+    /// How often its meters report.
+    pub every_s: Option<u32>,
     /// What each of these fields has while the values can be believed.
     #[serde(default)]
     valid: BTreeMap<Field, Value>,
@@ -105,6 +107,7 @@ impl Mapping {
         let zone = |name: &String| TimeZone::get(name).ok().with_context(|| format!("`{name}` is not a `time_zone`"));
         let zone = config.time_zone.as_ref().map(zone).transpose()?;
         ensure!((0.0..=86_400.0).contains(&config.clock_error_s), "`clock_error_s` must be from 0 to 86400");
+        ensure!(config.every_s <= Some(86_400), "`every_s` must be 86400 at most");
         ensure!(!config.columns.is_empty(), "it has no `columns`");
         for (name, column) in &config.columns {
             let is_sound = column.scale.is_none_or(f64::is_normal) && column.offset.is_finite();

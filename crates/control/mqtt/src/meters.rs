@@ -65,6 +65,8 @@ struct Observation<'a> {
     device: &'a str,
     input: &'a str,
     taken: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    every_s: Option<u32>,
     values: BTreeMap<&'a str, Option<f64>>,
 }
 
@@ -219,7 +221,7 @@ impl Meters {
 
     /// For a person.
     pub fn show(&self, sensor: SensorId, now: Duration) -> String {
-        let Observation { device, input, taken, values } = self.observation(sensor);
+        let Observation { device, input, taken, values, .. } = self.observation(sensor);
         let show = |(column, value): (&str, Option<f64>)| match value {
             Some(value) => format!("{column}={}", (value * 1e6).round() / 1e6),
             None => format!("no {column}"),
@@ -232,7 +234,7 @@ impl Meters {
         let Sensor { device, input, newest, .. } = &self.sensors[sensor.0];
         let (config, reading) = (&self.inputs[*input].mapping.config, newest.as_ref().expect("it has been taken"));
         let values = config.columns.keys().map(String::as_str).zip(reading.values.iter().copied()).collect();
-        Observation { device, input: &config.name, taken: reading.taken.as_secs_f64(), values }
+        Observation { device, input: &config.name, taken: reading.taken.as_secs_f64(), every_s: config.every_s, values }
     }
 }
 

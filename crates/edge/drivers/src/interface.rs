@@ -63,6 +63,8 @@ pub struct Sample {
     pub taken: Duration,
     /// When it reached the driver, which is no earlier than the measurement.
     pub arrived: Duration,
+    /// For a slow meter: how long operators and the history are shown it while no program reads its input.
+    pub shown_for: Option<Duration>,
 }
 
 impl Sample {

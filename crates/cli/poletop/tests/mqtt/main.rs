@@ -16,7 +16,11 @@ const PROGRAM: &str = "
     input  voltage(bus; pu: number)    at bus fresh 90 s.
     output limit(inverter; kw: number) at inverter take min.
     failsafe limit(I, 0) if inverter(I, _).
-    limit(I, 200 * V) if inverter(I, B), voltage(B, V).";
+    limit(I, 200 * V) if inverter(I, B), voltage(B, V).
+
+    // Nothing gives this, but `status` speaks only of devices that the program reads.
+    input tripped(inverter; on: number) at inverter optional.
+    limit(I, 0) if tripped(I, 1).";
 
 fn measured(seconds_ago: f64, volts: f64) -> String {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
@@ -85,6 +89,15 @@ fn a_reading_becomes_a_setpoint_through_restarts_and_only_while_its_timestamp_is
     rig.publish("meters/A1/v", &measured(30.0, 192.0));
     rig.publish("meters/A1/v", "{\"volts\": 193}");
     rig.await_log("it has no `ts`");
+
+    // No rule reads these. Only the first inverter's are declared to be slow.
+    let status = eventually("a meter that is too slow", || {
+        for topic in ["solar/i1", "solar/i2"] {
+            rig.publish(topic, &measured(10.0, 2.5).replace("volts", "kw"));
+        }
+        rig.run(&["status"]).ok().filter(|status| status.contains("inverter/i2"))
+    });
+    assert!(status.contains("TOO SLOW") && !status.contains("inverter/i1"), "{status}");
 
     drop((broker, gateway));
     let _gateway = start_gateway();

@@ -19,6 +19,23 @@ table = "bus"
 topic = "meters/{serial}/+"
 time = "ts"
 columns.pu = { field = "volts", per = "nominal_v" }
+
+[[input]]
+name = "power"
+table = "inverter"
+id = "i1"
+topic = "solar/i1"
+time = "ts"
+every_s = 300
+columns.kw.field = "kw"
+
+[[input]]
+name = "power"
+table = "inverter"
+id = "i2"
+topic = "solar/i2"
+time = "ts"
+columns.kw.field = "kw"
 "#;
 
 pub struct Rig {

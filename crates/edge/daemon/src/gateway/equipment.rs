@@ -82,7 +82,12 @@ impl Driver for Equipment {
             match event {
                 Event::Samples(samples) => {
                     for sample in samples {
-                        if let Some(sensor) = gateway.sensor(&sample.device, &sample.input, &sample.columns) {
+                        let name = (sample.device, sample.input);
+                        let sensor = match sample.shown_for {
+                            Some(age) => gateway.slow_sensor(&name, &sample.columns, age),
+                            None => gateway.sensor(&name.0, &name.1, &sample.columns),
+                        };
+                        if let Some(sensor) = sensor {
                             let taken = from_drivers(sample.taken)..=from_drivers(sample.arrived);
                             gateway.handle_sample_within(sensor, taken, &sample.values);
                         } else if !std::mem::replace(&mut self.has_too_many_inputs, true) {

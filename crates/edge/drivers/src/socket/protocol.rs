@@ -62,7 +62,7 @@ impl Reading {
         }
         let values = given.values().map(|&value| Number::from_f64(value)).collect();
         let columns = given.into_keys().collect();
-        Ok(Sample { device, input: self.input, columns, values, taken, arrived: now() })
+        Ok(Sample { device, input: self.input, columns, values, taken, arrived: now(), shown_for: None })
     }
 }
 
@@ -73,13 +73,18 @@ pub struct Observation {
     input: Arc<str>,
     values: BTreeMap<Arc<str>, Option<f64>>,
     taken: f64,
+    /// How often its meter reports.
+    every_s: Option<f64>,
 }
 
 impl Observation {
     pub fn into_sample(self) -> Result<Sample> {
-        let Observation { device, input, values, taken } = self;
+        let Observation { device, input, values, taken, every_s } = self;
         let name = parse_device(&device)?;
-        Reading { device, input, values }.into_sample(name, past_time(taken)?)
+        ensure!(every_s.is_none_or(|it| (0.0..=86_400.0).contains(&it)), "`every_s` must be from 0 to 86400");
+        // It may be an average that is dated from its start, and the next may be half a period late.
+        let shown_for = every_s.map(|every_s| Duration::from_secs_f64(2.5 * every_s));
+        Ok(Sample { shown_for, ..Reading { device, input, values }.into_sample(name, past_time(taken)?)? })
     }
 }
 

@@ -215,7 +215,15 @@ impl Inverter {
 fn sample(device: &DeviceName, input: &str, columns: &[(&str, Option<Number>)], taken: Duration) -> Sample {
     let known = columns.iter().filter_map(|&(name, value)| Some((name.into(), value?)));
     let (columns, values): (Vec<_>, _) = known.unzip();
-    Sample { device: device.clone(), input: input.into(), columns: columns.into(), values, taken, arrived: now() }
+    Sample {
+        device: device.clone(),
+        input: input.into(),
+        columns: columns.into(),
+        values,
+        taken,
+        arrived: now(),
+        shown_for: None,
+    }
 }
 
 impl Equipment for Inverter {
