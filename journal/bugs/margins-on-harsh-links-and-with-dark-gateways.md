@@ -36,3 +36,5 @@ Now a standby's answer that has no news and is no younger waits for the host in 
 | **both, and only for a fuller answer** | 120 | 26 | 1 | 0 |
 
 The bytes are the same. A proof can still take half a second while gateways come and go, and that was not traced.
+
+The first form of this rule also held back a fuller answer that was *older*. On harsh links the host in use is often an orphan, whose young answer holds no lease, so the answer that would have renewed it waited.

@@ -59,7 +59,7 @@ impl Child {
         (held.rank == self.chosen && new.rank > self.chosen)
             && new.frame.fullness_beside(&held.frame).is_gt()
             && new.frame.news <= held.frame.news
-            && new.frame.oldest - held.frame.oldest < TICK / 2
+            && new.frame.oldest.max(held.frame.oldest) - new.frame.oldest.min(held.frame.oldest) < TICK / 2
     }
 
     /// A note has come. That ends an outage if every host has been tried in vain since the last.

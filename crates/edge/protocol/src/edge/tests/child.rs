@@ -304,6 +304,7 @@ fn a_standbys_answer_that_is_only_fuller_waits_a_moment_at_a_gateway_and_at_a_pa
     assert_eq!(waits(|_| {}), [true; 2]);
     assert_eq!(waits(|it| it.news = 1), [false; 2]);
     assert_eq!(waits(|it| it.oldest = it.oldest + TICK), [false; 2]);
+    assert_eq!(waits(|it| it.oldest = it.oldest - TICK), [false; 2], "its own host's may hold no lease");
 }
 
 #[test]
