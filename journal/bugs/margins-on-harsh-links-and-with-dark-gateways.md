@@ -38,3 +38,8 @@ Now a standby's answer that has no news and is no younger waits for the host in 
 The bytes are the same. A proof can still take half a second while gateways come and go, and that was not traced.
 
 The first form of this rule also held back a fuller answer that was *older*. On harsh links the host in use is often an orphan, whose young answer holds no lease, so the answer that would have renewed it waited.
+
+## The alarm was put off on quick links too
+
+In draw 35 of `a_start_on_narrow_links_converges_in_time`, a gateway went back to a pole whose link had a queue. It then allowed 500 ms more for each reply, and its regular frames put the alarm off for as long as they went on.
+It never asked the substation, which was 50 ms away. Now a regular frame is urgent once the alarm is due, no more often than a try would be. In 40 draws the only lapse went, and the bytes changed by under 0.01%.

@@ -41,7 +41,7 @@ impl Child {
             _ if self.asks_in_vain() => Kind::Urgent,
             Timer::News => Kind::News,
             Timer::Echo | Timer::Alarm => Kind::Urgent,
-            _ if self.is_losing_answers(&schedule, now) => Kind::Urgent,
+            _ if self.takes_the_alarms_place(&schedule, now) => Kind::Urgent,
             Timer::Renewal | Timer::Move | Timer::Awaited => Kind::Plain,
         };
         self.flying.retain(|&sent| now - sent < schedule.hop);
@@ -96,13 +96,21 @@ impl Child {
         !ranks.is_empty()
     }
 
-    /// Whether a gateway on a slow link has heard no host for too long, and the alarm would ring before its next frame. That would
-    /// leave no time for a reply, so this frame is the urgent one, and each host repeats its answer.
-    fn is_losing_answers(&self, schedule: &Schedule, now: Instant) -> bool {
-        (self.role == Role::Gateway && self.measurement.is_none() && schedule.repeat_gap().is_some())
-            && self.answer.is_some()
-            && now - self.heard >= SOONEST
-            && now + TICK >= self.answers_oldest() + schedule.alarm
+    /// Each regular frame puts a gateway's alarm off. So where those are closer together than its tries, one takes the alarm's place.
+    fn takes_the_alarms_place(&self, schedule: &Schedule, now: Instant) -> bool {
+        if self.role != Role::Gateway || self.answer.is_none() {
+            return false;
+        }
+        let age = now - self.answers_oldest();
+        match schedule.repeat_gap() {
+            // The next frame would leave no time for a reply. Each host repeats its answer to an urgent one.
+            Some(_) => self.measurement.is_none() && now - self.heard >= SOONEST && age + TICK >= schedule.alarm,
+            None => {
+                (schedule.trip <= TICK && schedule.retry() >= TICK && !schedule.is_full())
+                    && (schedule.alarm..schedule.lease).contains(&age)
+                    && now - self.tried >= schedule.retry()
+            }
+        }
     }
 
     /// A radio loses together all that it is given at once. So where a gateway's leases hang on its copies, they go one by one.

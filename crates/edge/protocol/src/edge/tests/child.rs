@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_plan::{NodeId, Timing, TreeName};
 use smallvec::smallvec;
 
-use crate::edge::{Channel, Child, Dated, Down, Header, Heard, Kind, Note, Post, Rhythm, Role};
+use crate::edge::{Channel, Child, Dated, Down, Header, Heard, Kind, Note, Peers, Post, Queue, Rhythm, Role};
 use crate::link::Sender;
 use crate::timing::{LATE, RETRY, TICK};
 use crate::{Frame, Instant, Stir};
@@ -35,6 +35,7 @@ struct Wire {
     now: Instant,
     hop: Duration,
     full_from: Duration,
+    congestion: (Queue, Duration),
     sent: Vec<(Instant, usize, Note)>,
 }
 
@@ -53,6 +54,10 @@ impl Post for Wire {
 
     fn full_from(&self, _: NodeId) -> Duration {
         self.full_from
+    }
+
+    fn congestion(&self, _: Option<Peers>) -> (Queue, Duration) {
+        self.congestion
     }
 
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
@@ -87,7 +92,13 @@ impl Rig {
     fn new() -> Rig {
         let mut rig = Rig {
             child: Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Gateway, Timing::USUAL),
-            wire: Wire { now: Instant(0), hop: HOP, full_from: LATE, sent: Vec::new() },
+            wire: Wire {
+                now: Instant(0),
+                hop: HOP,
+                full_from: LATE,
+                congestion: (Queue::None, Duration::ZERO),
+                sent: Vec::new(),
+            },
             hosts: [Host::Well; 4],
             change: Stir::default(),
             period: TICK,
@@ -305,6 +316,16 @@ fn a_standbys_answer_that_is_only_fuller_waits_a_moment_at_a_gateway_and_at_a_pa
     assert_eq!(waits(|it| it.news = 1), [false; 2]);
     assert_eq!(waits(|it| it.oldest = it.oldest + TICK), [false; 2]);
     assert_eq!(waits(|it| it.oldest = it.oldest - TICK), [false; 2], "its own host's may hold no lease");
+}
+
+#[test]
+fn a_busy_gateway_whose_host_has_a_queue_asks_another_before_its_lease_ends() {
+    let mut rig = Rig::new();
+    (rig.wire.congestion.1, rig.change.moves, rig.siblings_ms) = (RETRY, 1, 1_150);
+    rig.run(SECOND * 3);
+    rig.hosts[0] = Host::Dead;
+    rig.run(SECOND * 2);
+    assert!(rig.oldest_answer < Timing::USUAL.lease(), "{:?}", rig.oldest_answer);
 }
 
 #[test]
