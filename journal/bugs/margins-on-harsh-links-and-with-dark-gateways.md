@@ -43,3 +43,25 @@ The first form of this rule also held back a fuller answer that was *older*. On 
 
 In draw 35 of `a_start_on_narrow_links_converges_in_time`, a gateway went back to a pole whose link had a queue. It then allowed 500 ms more for each reply, and its regular frames put the alarm off for as long as they went on.
 It never asked the substation, which was 50 ms away. Now a regular frame is urgent once the alarm is due, no more often than a try would be. In 40 draws the only lapse went, and the bytes changed by under 0.01%.
+
+## Two levels on harsh links, through a pole with a queue
+
+Seed 20000161 relapsed in about one draw of twelve, so its test of 16 draws failed more often than not. A pole there is a host of three sites and a twin of two roots, and its link has a queue of up to 500 ms.
+The root kept to that pole's frames, though its twins had the same rows 200 ms younger. Answers then reached the gateways 1.3 s old or more, and the twins, which could not join them, were orphaned.
+
+These are of the seed's first lull, for 24 draws, and of its tree of two levels alone. Each row has one change, unless it says otherwise.
+
+| | over 1.7 s | over 1.8 s | lapses | answers of orphans | controllers' kB |
+| --- | --- | --- | --- | --- | --- |
+| before | 318 | 74 | 3 | 3,031 | 179,121 |
+| A choice always goes with all its frames. | 283 | 59 | 5 | 3,106 | 181,460 |
+| (a) A part whose link has a queue sends plain frames to one host. | 222 | 48 | 1 | 1,896 | 172,193 |
+| That, and no answer to a part is repeated. | 206 | 56 | 4 | 2,516 | 167,490 |
+| (b) Above slow links, a parent takes any twin's frame that is 100 ms younger. | 93 | 20 | 1 | 1,522 | 175,789 |
+| **(a), and (b) only for equal rows**: half of 48 draws | 118 | 22 | 1 | 1,535 | 173,400 |
+
+None of those 48 draws relapsed, where 3 of 32 had. (b) is kept to equal rows since each change of twin needs a proof while values move, and that was not measured.
+In the story of `no_value_is_computed_without_a_living_gateway_on_harsh_links` the two took answers over 1.7 s from 133 to 66, in four draws.
+
+A wrong guess was that the hosts' repeats filled the pole's link. Without them it has 7% fewer bytes and as many lapses.
+The same seed has a tree of three levels, whose answers are 1.85 s old when they come. It can hold few leases, and yet has two fifths of the packets. Nothing was done about that.

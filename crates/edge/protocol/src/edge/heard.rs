@@ -101,8 +101,10 @@ impl Heard {
     fn is_worth_keeping_to(&self, new: &Heard, favour: Favour) -> bool {
         let (held, frame) = (&*self.frame, &*new.frame);
         // An old frame leaves its leases little time for a lost packet.
-        let is_much_younger =
-            frame.oldest - held.oldest >= if new.came - held.oldest < LEAST_LIMIT { TICK * 3 / 2 } else { TICK / 2 };
+        // So does a slow way down to the gateways, and where no row has changed there may be nothing to prove.
+        let is_pressed = new.came - held.oldest >= LEAST_LIMIT
+            || held.answers.is_empty() && held.descent() > TICK && frame.rows == held.rows;
+        let is_much_younger = frame.oldest - held.oldest >= if is_pressed { TICK / 2 } else { TICK * 3 / 2 };
         // In a calm scope nobody else would send it before the next beat.
         let has_a_move = favour == Favour::AtWork && frame.moves_beside(held).is_gt();
         new.came - self.came < SOONEST && !is_much_younger && !has_a_move && !new.has_more_than(self)
@@ -174,6 +176,14 @@ mod tests {
             heard(0, 0, 1_000, |_| {}).yields_to(&heard(1, 200, 1_100, |_| {}), Favour::None, Instant::LONG_AGO),
             "it is old"
         );
+    }
+
+    #[test]
+    fn above_slow_links_a_parent_takes_the_same_rows_from_whichever_twin_has_them_younger() {
+        let held = heard(0, 0, 700, |it| it.descent_ms = 300);
+        let yields = |new| held.yields_to(&new, Favour::None, Instant::LONG_AGO);
+        assert!(yields(heard(1, 200, 900, |_| {})));
+        assert!(!yields(heard(1, 200, 900, |it| it.rows.push([1]))));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use poletop_plan::NodeId;
 
 use super::{Called, Child, Ranks, Role, Sent, Unechoed};
 use crate::Instant;
-use crate::edge::{Heard, Kind, Post, RepairTokens, Schedule, Unproved};
+use crate::edge::{Heard, Kind, Post, Queue, RepairTokens, Schedule, Unproved};
 use crate::timing::{LATE, TICK};
 
 impl Child {
@@ -111,8 +111,10 @@ impl Child {
             _ => schedule.reach().max(1 + usize::from(has_no_second_try)).min(all),
         };
         let window = schedule.window();
+        // Each host that a part sends to will answer it, along the same link.
+        let is_short_of_room = self.role == Role::Aggregator && (post.is_narrow() || schedule.queue != Queue::None);
         let room = match kind {
-            Kind::Plain | Kind::Urgent if schedule.is_full() || self.role == Role::Aggregator && post.is_narrow() => 0,
+            Kind::Plain | Kind::Urgent if schedule.is_full() || is_short_of_room => 0,
             Kind::Plain => window,
             _ => 2 * window,
         };

@@ -329,6 +329,16 @@ fn a_busy_gateway_whose_host_has_a_queue_asks_another_before_its_lease_ends() {
 }
 
 #[test]
+fn a_part_whose_slow_link_has_a_queue_sends_its_plain_frames_to_one_host() {
+    let (mut rig, hop) = (Rig::new(), Duration::from_millis(300));
+    rig.child = Child::new(CHANNEL, (0..4).map(NodeId).collect(), Role::Aggregator, Timing::USUAL);
+    rig.rhythm = Rhythm::at_root(Timing::USUAL, [(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
+    (rig.wire.hop, rig.hosts, rig.wire.congestion.0) = (hop, [Host::Slow(hop); 4], Queue::Short);
+    rig.run(SECOND * 3);
+    assert!(matches!(rig.run(SECOND * 3), [(1..), 0, 0, 0]));
+}
+
+#[test]
 fn on_a_slow_link_a_gateway_that_hears_nobody_is_urgent_while_a_reply_can_still_save_its_lease() {
     let (mut rig, hop) = (Rig::new(), Duration::from_millis(300));
     rig.rhythm = Rhythm::at_root(Timing::USUAL, [(hop, Duration::ZERO)].into_iter(), None, rig.wire.now);
