@@ -68,4 +68,4 @@ That is what a schedule already does at a gateway that is cut off. To let a home
 
 ## Not built
 
-Subscriptions; several servers for one cluster; metrics of the server's own, beyond each gateway's; `power(limit_kw)`; readings that outlast a restart.
+Several servers for one cluster; metrics of the server's own, beyond each gateway's; `power(limit_kw)`. [Subscriptions](sep2-subscriptions.md) came later.

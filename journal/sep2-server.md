@@ -75,4 +75,4 @@ All state is under one lock. Parsing, TLS and I/O are outside it, so it is held 
 
 ## Not built
 
-Subscriptions, and an aggregator's own EndDevice; CSIP-AUS 1.3's namespace; California's `opModMaxLimW` and curves; a client's changing or deleting its EndDevice; counters for monitoring.
+[Subscriptions](sep2-subscriptions.md) and an aggregator's own EndDevice came later. CSIP-AUS 1.3's namespace; California's `opModMaxLimW` and curves; a client's changing or deleting its EndDevice; counters for monitoring.

@@ -4,11 +4,15 @@ A client is of that kind, `device` or `aggregator`, unless the procedure says wh
 """
 
 import asyncio
+import os
+import socket
 import sys
 import time
+from collections.abc import Awaitable
 from pathlib import Path
 from typing import Any
 
+from aiohttp import web
 from cactus_client.admin.manager import get_plugin_manager
 from cactus_client.admin.plugins import hookimpl
 from cactus_client.execution.run import run_entrypoint
@@ -36,6 +40,7 @@ POLLS = {
 # No procedure asks for this value, so no check of a limit can pass on it by chance. Only a lower one can be scheduled.
 FAILSAFE_KW = 12.34
 PIN = 111115
+NOTIFIED_WITHIN_S = 4
 # In this procedure the utility knows the home's meter, and the client claims another.
 KNOWN_METERS = {"S-OPT-02": "41020000002"}
 
@@ -49,7 +54,7 @@ class Operator:
         self.scheduled_until: dict[str, int] = {}
 
     @hookimpl  # type: ignore[untyped-decorator]
-    async def admin_instruction(self, instruction: Any, context: Any) -> ActionResult:
+    async def admin_instruction(self, instruction: Any, step: Any, context: Any) -> ActionResult:
         client, asked = context.client_config_for(instruction.client), instruction.parameters
         home = client.id
         values = {output: asked[name] / 1000 for name, output in LIMITS.items() if name in asked}
@@ -82,6 +87,8 @@ class Operator:
                 self.clear()
             case _:
                 raise NotImplementedError(f"no operator can bring this about: {instruction}")
+        # S-ALL-25 warns if it looks before the notification has come.
+        await asyncio.sleep(NOTIFIED_WITHIN_S if step.source.action.type == "notifications" else 0)
         return ActionResult.done()
 
     def describe(self, home: str, **cells: object) -> None:
@@ -126,6 +133,24 @@ def client(name: str, kind: ClientType, authority: Authority, nmi: str) -> tuple
     return ClientConfig(name, kind, *files, lfdi, convert_lfdi_to_sfdi(lfdi), pen=28547, pin=PIN, max_watts=5000), row
 
 
+async def beside_a_receiver(listener: socket.socket, run: Awaitable[object]) -> object:
+    """cactus's own receiver of notifications, which takes its settings from the environment as it is imported."""
+    os.environ["SERVER_URL"] = origin_of(listener)
+    from cactus_client_notifications.server.main import app
+
+    receiver = web.AppRunner(app)
+    await receiver.setup()
+    await web.SockSite(receiver, listener).start()
+    try:
+        return await run
+    finally:
+        await receiver.cleanup()
+
+
+def origin_of(listener: socket.socket) -> str:
+    return f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
 def main(poletop: Path, folder: Path, name: TestProcedureId, kind: ClientType) -> bool:
     authority, required = Authority(folder), get_test_procedure(name).preconditions.required_clients
     nmi = KNOWN_METERS.get(name, "")
@@ -137,7 +162,8 @@ def main(poletop: Path, folder: Path, name: TestProcedureId, kind: ClientType) -
             {"home": it.id, "output": name, "value": FAILSAFE_KW} for it in clients for name in LIMITS.values()
         ],
     }
-    with Cluster(poletop, folder, grid) as cluster:
+    with Cluster(poletop, folder, grid) as cluster, socket.create_server(("127.0.0.1", 0)) as listener:
+        cluster.configure(**{f"notify.{it['aggregator']}": origin_of(listener) for it in homes if it["aggregator"]})
         own = authority.issue("server")
         cluster.install(own.certificate, own.key)
         cluster.start_controllers()
@@ -147,11 +173,15 @@ def main(poletop: Path, folder: Path, name: TestProcedureId, kind: ClientType) -
         log = folder / "server.log"
         wait_until("the permits", lambda: all(f'{it.id}"}}: has permit' in log.read_text() for it in clients))
         get_plugin_manager().register(Operator(cluster))
-        server = ServerConfig(url, True, serca_pem_file=str(authority.root), pen=ENTERPRISE)
-        timeout = 900 if name == "S-ALL-41" else 180
+        server = ServerConfig(
+            url, True, serca_pem_file=str(authority.root), pen=ENTERPRISE, notification_uri=origin_of(listener)
+        )
+        timeout = 900 if name in ["S-ALL-41", "S-ALL-46"] else 180
         # When it is strict, a warning fails the procedure.
         run = RunConfig(name, [each.id for each in clients], "v1.2", headless=True, timeout=timeout, strict=True)
-        return bool(asyncio.run(run_entrypoint(GlobalConfig(folder, server, list(clients)), run)))
+        return bool(
+            asyncio.run(beside_a_receiver(listener, run_entrypoint(GlobalConfig(folder, server, list(clients)), run)))
+        )
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ use crate::fleet::{Fleet, Logged};
 use crate::forms::Form;
 use crate::identity::{Mrid, digest};
 use crate::request::{Change, Part, Path, Refusal, Request};
-use crate::xml::Parsed;
+use crate::xml::{Parsed, Writer};
 use crate::{Enrolment, Field, FormKind, Lfdi, Reading, Report, Role, Time};
 
 const MOST_LOGGED: usize = 8;
@@ -45,11 +45,17 @@ impl Fleet {
         let role = self.clients.get(&client).ok_or(Refusal::Forbidden)?.role;
         match request {
             Request::Get(path, page) => {
-                let resource = self.render(client, path, page, now)?;
+                let mut writer = Writer::default();
+                self.write_resource(&mut writer, client, path, page, now)?;
+                self.note_poll(path, now);
+                let resource = writer.finish();
                 self.client(client).spent.0 += (resource.len() / BYTES_PER_REQUEST) as u64;
                 Ok(Outcome::Done(Reply::Resource(resource)))
             }
             Request::Change(device, change) => self.change(client, device, change),
+            Request::Subscribe(own, wish) if own == client => self.subscribe(client, wish).map(Outcome::Done),
+            Request::Unsubscribe(own, topic) if own == client => self.unsubscribe(client, topic).map(Outcome::Done),
+            Request::Subscribe(..) | Request::Unsubscribe(..) => Err(Refusal::NotFound),
             Request::Register { device, sfdi, category } => {
                 let device = device.unwrap_or(client);
                 if role == Role::Direct && device != client {

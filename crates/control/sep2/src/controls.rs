@@ -116,11 +116,15 @@ impl Controls {
         &self.listed
     }
 
+    pub(crate) fn may_decide(&self, now: Time) -> bool {
+        now > self.last_created
+    }
+
     /// Brings the list up to date, for a client that is about to read it.
     pub(crate) fn poll(&mut self, now: Time, terms: &Terms) {
         self.schedule.retain(|period| now < period.end);
         self.unlist(|control| control.period.end <= now);
-        if now <= self.last_created {
+        if !self.may_decide(now) {
             return;
         }
         let leased = self.leased(now, terms);

@@ -8,6 +8,7 @@ use imbl::Vector;
 use crate::controls::Controls;
 use crate::mirror::{Meter, Point, Posted};
 use crate::request::Refusal;
+use crate::subscriptions::Subscriber;
 use crate::xml::{Fragment, Hex, Parsed};
 use crate::{Device, FormKind, Lfdi, Output, Period, Reading, Refused, Role, Setpoint, Settings, Time};
 
@@ -23,6 +24,7 @@ pub struct Fleet {
     pub(crate) settings: Settings,
     pub(crate) clients: HashMap<Lfdi, Client>,
     pub(crate) devices: HashMap<Lfdi, Served>,
+    pub(crate) subscribers: HashMap<Lfdi, Subscriber>,
     /// Of the devices that are expected, and have not registered.
     unregistered: HashMap<Lfdi, Controls>,
     /// The point that each meter's mRID belongs to. The standard makes them unique across all clients.
@@ -76,7 +78,9 @@ impl Fleet {
         if settings.enterprise > 99_999_999 {
             return Err(Refused::Invalid("an enterprise number has eight digits at most"));
         }
-        self.settings = settings;
+        if std::mem::replace(&mut self.settings, settings) != settings {
+            self.stir_all();
+        }
         Ok(())
     }
 
@@ -97,6 +101,7 @@ impl Fleet {
             self.remove(device);
         }
         self.clients.remove(&client);
+        self.end_subscriptions_of(client);
     }
 
     /// Adds a device or changes one. It keeps its setpoints and controls, but with a new owner it loses what the old one posted.
@@ -114,6 +119,7 @@ impl Fleet {
             self.devices.insert(lfdi, served);
         }
         self.client(owner).devices.insert_ord(entry);
+        self.stir(lfdi, true);
         Ok(())
     }
 
@@ -140,7 +146,9 @@ impl Fleet {
         self.devices.get(&device)?.controls.polled
     }
 
+    /// In order to change them.
     fn controls(&mut self, device: Lfdi) -> Result<&mut Controls, Refused> {
+        self.stir(device, false);
         let registered = self.devices.get_mut(&device).map(|served| &mut served.controls);
         registered.or_else(|| self.unregistered.get_mut(&device)).ok_or(Refused::NoDevice(device))
     }
@@ -180,6 +188,7 @@ impl Fleet {
     }
 
     fn take(&mut self, device: Lfdi) -> Option<Served> {
+        self.stir(device, true);
         while let Some((point, _)) = self.devices.get(&device)?.mirrors.last() {
             self.remove_mirror(device, point.mrid);
         }

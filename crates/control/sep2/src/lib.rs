@@ -5,7 +5,8 @@
 //! owner, and `journal/sep2-server.md` has the reasons.
 //!
 //! A request passes through `server` (connections and HTTP, over `tls`), `request` (its path and body, by way of `xml`,
-//! `forms` and `mirror`) and `answer` (who may ask, and what changes). `tree` writes what is read. Only `server` does I/O.
+//! `forms` and `mirror`) and `answer` (who may ask, and what changes). `tree` writes what is read. `subscriptions` says what a client
+//! is to be told unasked. Only `server` and `notifier` do I/O.
 
 mod answer;
 mod ccm;
@@ -16,9 +17,11 @@ pub mod fuzzing;
 mod identity;
 mod interface;
 mod mirror;
+mod notifier;
 mod request;
 mod seats;
 mod server;
+mod subscriptions;
 pub mod tls;
 mod tree;
 mod xml;
@@ -28,3 +31,4 @@ pub use fleet::Fleet;
 pub use identity::Lfdi;
 pub use interface::*;
 pub use server::{Clock, Limits, Server};
+pub use subscriptions::Receiver;

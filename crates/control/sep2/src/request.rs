@@ -6,6 +6,7 @@ use hyper::{Method, StatusCode};
 
 use crate::forms::Form;
 use crate::mirror::{Point, Posted};
+use crate::subscriptions::{Topic, Wish};
 use crate::xml::{self, Element, Hex, Parsed};
 use crate::{FormKind, Lfdi, Time};
 
@@ -39,13 +40,16 @@ pub(crate) enum Part {
     Log,
     LogEvent(u64),
     Mirror(Hex),
+    /// These two hang from the client's own LFDI.
+    Subscriptions,
+    Subscription(Topic),
 }
 
 const ROOTS: [(&str, Path); 4] =
     [("/dcap", Path::Capability), ("/tm", Path::Time), ("/edev", Path::Devices), ("/mup", Path::Mirrors)];
 
 /// What follows `/edev/LFDI`.
-const PARTS: [(&str, Part); 18] = [
+const PARTS: [(&str, Part); 19] = [
     ("", Part::Device),
     ("/rg", Part::Registration),
     ("/cp", Part::ConnectionPoint),
@@ -64,6 +68,7 @@ const PARTS: [(&str, Part); 18] = [
     ("/derp/1/actderc", Part::ActiveControls),
     ("/rsp", Part::Responses),
     ("/lel", Part::Log),
+    ("/sub", Part::Subscriptions),
 ];
 
 fn by_name<T: Copy>(table: &[(&str, T)], name: &str) -> Option<T> {
@@ -75,7 +80,22 @@ fn name_of<T: PartialEq>(table: &[(&'static str, T)], value: T) -> &'static str 
 }
 
 impl Path {
-    fn parse(text: &str) -> Option<Path> {
+    /// That of a subscription ends with that of its resource.
+    pub(crate) fn parse(text: &str) -> Option<Path> {
+        let Some(end) = text.find("/sub/").map(|at| at + "/sub".len()) else { return Path::parse_plain(text) };
+        let Path::Of(client, Part::Subscriptions) = Path::parse_plain(&text[..end])? else { return None };
+        Some(Path::Of(client, Part::Subscription(Topic::of(Path::parse_plain(&text[end..])?)?)))
+    }
+
+    /// Whether a client that reads it has its controls brought up to date. A program says how many it has, and a client may read no further
+    /// if that is none.
+    pub(crate) fn polled(self) -> Option<Lfdi> {
+        let Path::Of(device, part) = self else { return None };
+        matches!(part, Part::Programs | Part::Program | Part::Controls | Part::ActiveControls | Part::Control(_))
+            .then_some(device)
+    }
+
+    fn parse_plain(text: &str) -> Option<Path> {
         let Some(rest) = text.strip_prefix("/edev/") else { return by_name(&ROOTS, text) };
         let (device, rest) = rest.split_at_checked(40)?;
         let part = by_name(&PARTS, rest).or_else(|| match rest.rsplit_once('/')? {
@@ -94,11 +114,15 @@ impl fmt::Display for Path {
             Path::Of(device, Part::Control(id)) => write!(f, "/edev/{device}/derp/1/derc/{id:X}"),
             Path::Of(device, Part::LogEvent(id)) => write!(f, "/edev/{device}/lel/{id}"),
             Path::Of(device, Part::Mirror(mrid)) => write!(f, "/edev/{device}/mup/{mrid}"),
+            Path::Of(client, Part::Subscription(topic)) => write!(f, "/edev/{client}/sub{}", topic.path()),
             Path::Of(device, part) => write!(f, "/edev/{device}{}", name_of(&PARTS, part)),
             root => f.write_str(name_of(&ROOTS, root)),
         }
     }
 }
+
+/// The most that `results` can say.
+const MOST_RESULTS: usize = 255;
 
 /// Which part of a list is wanted.
 #[derive(Clone, Copy, Debug)]
@@ -110,15 +134,17 @@ pub(crate) struct Page {
 }
 
 impl Page {
+    pub(crate) fn first(limit: u32) -> Page {
+        Page { start: 0, limit: MOST_RESULTS.min(limit as usize), after: Time::MIN }
+    }
+
     fn parse(query: &str) -> Parsed<Page> {
-        // The standard's default, and the most that `results` can say.
         const DEFAULT: usize = 1;
-        const MOST: usize = 255;
         fn first<T: std::str::FromStr>(query: &str, key: &str, otherwise: T) -> Parsed<T> {
             let value = query.split('&').find_map(|pair| pair.strip_prefix(key)?.strip_prefix('='));
             value.map_or(Ok(otherwise), str::parse).map_err(|_| Refusal::Invalid(format!("`{key}` is not a number")))
         }
-        let limit = first(query, "l", DEFAULT)?.min(MOST);
+        let limit = first(query, "l", DEFAULT)?.min(MOST_RESULTS);
         Ok(Page { start: first(query, "s", 0)?, limit, after: first(query, "a", Time::MIN)? })
     }
 }
@@ -133,6 +159,9 @@ pub(crate) enum Request {
         category: Option<u32>,
     },
     Change(Lfdi, Change),
+    /// Each with the client whose list it names.
+    Subscribe(Lfdi, Wish),
+    Unsubscribe(Lfdi, Topic),
 }
 
 /// Something done to one device.
@@ -155,6 +184,10 @@ impl Request {
                 let (point, posted) = xml::parse(body, Point::read)?;
                 Ok(Request::Change(point.device, Change::Mirror(point, posted)))
             }
+            (&Method::POST, Path::Of(client, Part::Subscriptions)) => {
+                Ok(Request::Subscribe(client, xml::parse(body, Wish::read)?))
+            }
+            (&Method::DELETE, Path::Of(client, Part::Subscription(topic))) => Ok(Request::Unsubscribe(client, topic)),
             (_, Path::Of(device, part)) => Ok(Request::Change(device, Change::parse(method, device, part, body)?)),
             _ => Err(Refusal::WrongMethod),
         }

@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use ring::signature::{ECDSA_P256_SHA256_ASN1, UnparsedPublicKey};
-use rustls::client::danger::HandshakeSignatureValid;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::NoServerSessionStorage;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
-    CertificateError, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
-    SupportedCipherSuite,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, RootCertStore, ServerConfig,
+    SignatureScheme, SupportedCipherSuite,
 };
 use x509_parser::prelude::{FromDer, X509Certificate};
 
@@ -101,8 +102,7 @@ impl ClientCertVerifier for Admitted {
         own: &CertificateDer<'_>,
         signed: &DigitallySignedStruct,
     ) -> Checked {
-        verify(own, message, signed.signature())?;
-        Ok(HandshakeSignatureValid::assertion())
+        check(message, own, signed)
     }
 
     fn verify_tls13_signature(&self, _: &[u8], _: &CertificateDer<'_>, _: &DigitallySignedStruct) -> Checked {
@@ -116,4 +116,81 @@ impl ClientCertVerifier for Admitted {
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         &[]
     }
+}
+
+/// The authorities that may vouch for a receiver of notifications.
+#[derive(Clone, Debug, Default)]
+pub struct Roots(Option<Arc<WebPkiServerVerifier>>);
+
+impl Roots {
+    pub fn from_pem(certificates: &[u8]) -> anyhow::Result<Roots> {
+        let mut store = RootCertStore::empty();
+        for certificate in CertificateDer::pem_slice_iter(certificates) {
+            store.add(certificate?)?;
+        }
+        Ok(Roots(Some(WebPkiServerVerifier::builder_with_provider(store.into(), any_suite()).build()?)))
+    }
+}
+
+/// A receiver may be an ordinary web server.
+fn any_suite() -> Arc<CryptoProvider> {
+    #[allow(deprecated, reason = "ring has no post-quantum exchange")]
+    let mut provider = rustls::crypto::ring::default_provider();
+    provider.cipher_suites.push(SupportedCipherSuite::Tls12(&ccm::SUITE));
+    Arc::new(provider)
+}
+
+/// For the receiver of this client's notifications.
+pub(crate) fn towards(client: Lfdi, identity: &Identity, roots: &Roots) -> Arc<ClientConfig> {
+    let config = ClientConfig::builder_with_provider(any_suite()).with_safe_default_protocol_versions();
+    let verifier = Arc::new(OwnOrVouchedFor(client, roots.clone()));
+    let config = config.expect("it has suites of both").dangerous().with_custom_certificate_verifier(verifier);
+    Arc::new(config.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(identity.0.clone()))))
+}
+
+/// A receiver shows the client's own certificate, or one for its host name that leads to the roots.
+#[derive(Debug)]
+struct OwnOrVouchedFor(Lfdi, Roots);
+
+impl OwnOrVouchedFor {
+    /// `None` for the client's own.
+    fn voucher(&self, certificate: &[u8]) -> Result<Option<&WebPkiServerVerifier>, Error> {
+        let roots = || self.1.0.as_deref().ok_or(CertificateError::UnknownIssuer.into());
+        (Lfdi::of_certificate(certificate) != self.0).then(roots).transpose()
+    }
+}
+
+impl ServerCertVerifier for OwnOrVouchedFor {
+    fn verify_server_cert(
+        &self,
+        own: &CertificateDer,
+        others: &[CertificateDer],
+        name: &ServerName,
+        ocsp: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let vouched = |roots: &WebPkiServerVerifier| roots.verify_server_cert(own, others, name, ocsp, now);
+        self.voucher(own)?.map_or(Ok(ServerCertVerified::assertion()), vouched)
+    }
+
+    fn verify_tls12_signature(&self, message: &[u8], own: &CertificateDer, signed: &DigitallySignedStruct) -> Checked {
+        self.voucher(own)?
+            .map_or_else(|| check(message, own, signed), |it| it.verify_tls12_signature(message, own, signed))
+    }
+
+    fn verify_tls13_signature(&self, message: &[u8], own: &CertificateDer, signed: &DigitallySignedStruct) -> Checked {
+        self.voucher(own)?
+            .map_or_else(|| check(message, own, signed), |it| it.verify_tls13_signature(message, own, signed))
+    }
+
+    /// A receiver with a P-256 key then signs by the one scheme that [`check`] knows.
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        let others = self.1.0.iter().flat_map(|roots| roots.supported_verify_schemes());
+        [SCHEME].into_iter().chain(others.filter(|scheme| *scheme != SCHEME)).collect()
+    }
+}
+
+fn check(message: &[u8], own: &CertificateDer, signed: &DigitallySignedStruct) -> Checked {
+    verify(own, message, signed.signature())?;
+    Ok(HandshakeSignatureValid::assertion())
 }

@@ -7,54 +7,112 @@ use crate::fleet::{Client, Fleet, Logged, Served};
 use crate::identity::{Mrid, digest};
 use crate::mirror::Point;
 use crate::request::{Page, Part, Path, Refusal};
+use crate::subscriptions::{Subscriber, Topic};
 use crate::xml::{Parsed, Writer};
-use crate::{FormKind, Lfdi, Output, Settings, Time, Values};
+use crate::{FormKind, Lfdi, Output, Role, Settings, Time, Values};
 
 impl Fleet {
-    pub(crate) fn render(&mut self, client: Lfdi, path: Path, page: Page, now: Time) -> Parsed<String> {
-        let (mut writer, settings) = (Writer::default(), self.settings);
-        let w = &mut writer;
-        let Client { devices, mirrors, .. } = &self.clients[&client];
-        let tree = |device| Tree { served: &self.devices[device], settings, now };
-        match path {
-            Path::Capability => {
+    pub(crate) fn write_resource(
+        &mut self,
+        w: &mut Writer,
+        client: Lfdi,
+        path: Path,
+        page: Page,
+        now: Time,
+    ) -> Parsed<()> {
+        if let Some(device) = path.polled() {
+            let Served { controls, device, .. } = self.owned(client, device)?;
+            if !controls.is_withheld {
+                controls.poll(now, &device.terms);
+            }
+        }
+        let (settings, subscriber) = (self.settings, self.subscribers.get(&client));
+        let Client { devices, mirrors, role, .. } = &self.clients[&client];
+        let subscriptions = subscriber.map(|it| it.topics.len());
+        let tree = |device| {
+            let served = self.devices.get(&device).filter(|served| served.device.owner == client);
+            served.map(|served| Tree { served, settings, subscriptions, now }).ok_or(Refusal::NotFound)
+        };
+        let listed = |device| tree(device).expect("it is listed");
+        // An aggregator's subscriptions hang from an EndDevice of its own, which comes first.
+        let own = subscriptions.filter(|_| *role == Role::Aggregator && tree(client).is_err());
+        let device_count = devices.len() + usize::from(own.is_some());
+        let list = |name, poll_s| List {
+            name,
+            path,
+            poll_s: Some(poll_s),
+            page,
+            is_subscribable: subscriber.is_some() && Topic::of(path).is_some(),
+        };
+        match (path, own) {
+            (Path::Capability, _) => {
                 w.element("DeviceCapability", &[("href", &path), ("pollRate", &settings.capability_poll_s)], |w| {
                     link(w, "TimeLink", Path::Time);
-                    list_link(w, "EndDeviceListLink", Path::Devices, devices.len());
+                    list_link(w, "EndDeviceListLink", Path::Devices, device_count);
                     list_link(w, "MirrorUsagePointListLink", Path::Mirrors, mirrors.len());
                 });
             }
-            Path::Time => time(w, now, settings.capability_poll_s),
-            Path::Devices => {
-                let list = List { name: "EndDeviceList", path, poll_s: Some(settings.devices_poll_s), page };
-                list.write(w, devices.len(), devices.len(), |w, nth| tree(&devices[nth].1).device(w));
+            (Path::Time, _) => time(w, now, settings.capability_poll_s),
+            (Path::Devices, _) => {
+                list("EndDeviceList", settings.devices_poll_s).write(w, device_count, device_count, |w, nth| match own
+                    .filter(|_| nth == 0)
+                {
+                    Some(subscriptions) => aggregator(w, client, subscriptions),
+                    None => listed(devices[nth - usize::from(own.is_some())].1).device(w),
+                })
             }
-            Path::Mirrors => {
-                let list = List { name: "MirrorUsagePointList", path, poll_s: Some(settings.mirrors_poll_s), page };
-                list.write(w, mirrors.len(), mirrors.len(), |w, nth| {
-                    let (mrid, device) = &mirrors[nth];
-                    tree(device).mirror(w, &self.devices[device].mirror(mrid.0).expect("it is listed").0);
+            (Path::Mirrors, _) => {
+                list("MirrorUsagePointList", settings.mirrors_poll_s).write(
+                    w,
+                    mirrors.len(),
+                    mirrors.len(),
+                    |w, nth| {
+                        let (mrid, tree) = (mirrors[nth].0, listed(mirrors[nth].1));
+                        tree.mirror(w, &tree.served.mirror(mrid.0).expect("it is listed").0);
+                    },
+                );
+            }
+            (Path::Of(lfdi, Part::Device), Some(subscriptions)) if lfdi == client => {
+                aggregator(w, client, subscriptions)
+            }
+            (Path::Of(lfdi, Part::Subscriptions), _) if lfdi == client => {
+                let subscriber @ Subscriber { topics, .. } = subscriber.ok_or(Refusal::NotFound)?;
+                list("SubscriptionList", settings.devices_poll_s).write(w, topics.len(), topics.len(), |w, nth| {
+                    subscriber.write(w, client, topics[nth]).expect("it is listed");
                 });
             }
-            Path::Of(device, part) => {
-                let served = self.owned(client, device)?;
-                // A program says how many controls it has, and a client may read no further if that is none.
-                let is_a_poll = matches!(
-                    part,
-                    Part::Programs | Part::Program | Part::Controls | Part::ActiveControls | Part::Control(_)
-                );
-                if served.controls.is_withheld && (is_a_poll || part == Part::DefaultControl) {
+            (Path::Of(lfdi, Part::Subscription(topic)), _) if lfdi == client => {
+                subscriber.ok_or(Refusal::NotFound)?.write(w, client, topic)?;
+            }
+            (Path::Of(device, part), _) => {
+                let tree = tree(device)?;
+                if tree.served.controls.is_withheld && (path.polled().is_some() || part == Part::DefaultControl) {
                     return Err(Refusal::Silence);
                 }
-                if is_a_poll {
-                    served.controls.polled = Some(now);
-                    served.controls.poll(now, &served.device.terms);
-                }
-                Tree { served, settings, now }.part(w, part, page)?;
+                tree.part(w, part, page)?;
             }
         }
-        Ok(writer.finish())
+        Ok(())
     }
+
+    /// The client has this resource as it was then.
+    pub(crate) fn note_poll(&mut self, path: Path, then: Time) {
+        if let Some(served) = path.polled().and_then(|device| self.devices.get_mut(&device)) {
+            served.controls.polled = served.controls.polled.max(Some(then));
+        }
+    }
+}
+
+/// Says that a resource takes subscriptions with no condition.
+const SUBSCRIBABLE: (&str, &dyn Display) = ("subscribable", &1);
+
+fn aggregator(w: &mut Writer, client: Lfdi, subscriptions: usize) {
+    w.element("EndDevice", &[("href", &Path::Of(client, Part::Device))], |w| {
+        w.leaf("lFDI", client);
+        w.leaf("sFDI", client.sfdi());
+        w.leaf("changedTime", 0);
+        list_link(w, "SubscriptionListLink", Path::Of(client, Part::Subscriptions), subscriptions);
+    });
 }
 
 fn link(w: &mut Writer, name: &str, path: Path) {
@@ -82,6 +140,7 @@ struct List {
     path: Path,
     poll_s: Option<u32>,
     page: Page,
+    is_subscribable: bool,
 }
 
 impl List {
@@ -92,6 +151,7 @@ impl List {
         let mut attributes: Vec<(&str, &dyn Display)> =
             vec![("href", &self.path), ("all", &all), ("results", &results)];
         attributes.extend(self.poll_s.as_ref().map(|poll_s| ("pollRate", poll_s as &dyn Display)));
+        attributes.extend(self.is_subscribable.then_some(SUBSCRIBABLE));
         w.element(self.name, &attributes, |w| shown.for_each(|nth| item(w, nth)));
     }
 }
@@ -100,6 +160,8 @@ impl List {
 struct Tree<'a> {
     served: &'a Served,
     settings: Settings,
+    /// How many its client has, if it may have any.
+    subscriptions: Option<usize>,
     now: Time,
 }
 
@@ -115,7 +177,8 @@ impl Tree<'_> {
     fn part(&self, w: &mut Writer, part: Part, page: Page) -> Parsed<()> {
         let Served { device, controls, forms, log, .. } = self.served;
         let path = self.path(part);
-        let list = |name, poll_s| List { name, path, poll_s, page };
+        let is_subscribable = self.subscriptions.is_some() && Topic::of(path).is_some();
+        let list = |name, poll_s| List { name, path, poll_s, page, is_subscribable };
         match part {
             Part::Device => self.device(w),
             Part::Registration => w.element("Registration", &[("href", &path)], |w| {
@@ -148,6 +211,7 @@ impl Tree<'_> {
             Part::Control(id) => {
                 self.control(w, controls.listed().iter().find(|control| control.id == id).ok_or(Refusal::NotFound)?);
             }
+            Part::Subscriptions | Part::Subscription(_) => return Err(Refusal::NotFound),
             Part::Responses => return Err(Refusal::WrongMethod),
             Part::Log => {
                 let chosen = log.partition_point(|logged| logged.created > page.after);
@@ -172,6 +236,9 @@ impl Tree<'_> {
             list_link(w, "FunctionSetAssignmentsListLink", self.path(Part::Assignments), 1);
             w.leaf("postRate", device.terms.post_s);
             link(w, "RegistrationLink", self.path(Part::Registration));
+            if let Some(count) = self.subscriptions.filter(|_| device.lfdi == device.owner) {
+                list_link(w, "SubscriptionListLink", self.path(Part::Subscriptions), count);
+            }
             link(w, "csipaus:ConnectionPointLink", self.path(Part::ConnectionPoint));
         });
     }
@@ -207,7 +274,8 @@ impl Tree<'_> {
     /// Its mRID follows its content, since a client may apply it again only when that changes.
     fn default_control(&self, w: &mut Writer) {
         let (values, gradient) = (self.served.controls.failsafes(), self.served.device.terms.gradient);
-        w.element("DefaultDERControl", &[("href", &self.path(Part::DefaultControl))], |w| {
+        let attributes = [("href", &self.path(Part::DefaultControl) as &dyn Display), SUBSCRIBABLE];
+        w.element("DefaultDERControl", &attributes[..1 + usize::from(self.subscriptions.is_some())], |w| {
             w.leaf("mRID", self.mrid(digest(&(self.served.device.lfdi, &values, gradient))));
             control_base(w, &values, None);
             w.leaf_if_any("setGradW", gradient);

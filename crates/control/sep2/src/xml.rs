@@ -121,6 +121,8 @@ pub(crate) type Attributes<'a> = &'a [(&'a str, &'a dyn Display)];
 pub(crate) struct Writer {
     text: String,
     is_nested: bool,
+    /// The next element is a notification's, which gives its name as a type.
+    is_a_resource: bool,
 }
 
 /// Children that a [`Writer`] has written, to be put in an element later.
@@ -129,7 +131,7 @@ pub(crate) struct Fragment(Box<str>);
 
 impl Writer {
     pub(crate) fn fragment(write: impl FnOnce(&mut Writer) -> Parsed<()>) -> Parsed<Fragment> {
-        let mut writer = Writer { text: String::new(), is_nested: true };
+        let mut writer = Writer { is_nested: true, ..Writer::default() };
         write(&mut writer).map(|()| Fragment(writer.text.into()))
     }
 
@@ -139,11 +141,19 @@ impl Writer {
         attributes: Attributes,
         children: impl FnOnce(&mut Writer) -> T,
     ) -> T {
+        if std::mem::take(&mut self.is_a_resource) {
+            return self.element("Resource", &[&[("xsi:type", &name as &dyn Display)], attributes].concat(), children);
+        }
         self.open(name, attributes);
         self.text.push('>');
         let result = children(self);
         self.text.extend(["</", name, ">"]);
         result
+    }
+
+    pub(crate) fn as_resource(&mut self) -> &mut Writer {
+        self.is_a_resource = true;
+        self
     }
 
     pub(crate) fn empty(&mut self, name: &str, attributes: Attributes) {

@@ -1,10 +1,11 @@
 //! The server's own file. What differs from device to device is in the grid model.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use poletop_sep2::{Fleet, Settings};
+use poletop_sep2::{Fleet, Lfdi, Receiver, Settings};
 use serde::Deserialize;
 
 /// Paths are relative to the file. Those and the next three are read only at the start.
@@ -16,6 +17,7 @@ pub struct Config {
     pub profile: PathBuf,
     pub gateways: PathBuf,
     pub data: PathBuf,
+    pub notify_trust: Option<PathBuf>,
     pub listen: SocketAddr,
     /// These two take the place of each gateway's own.
     pub time_zone: Option<String>,
@@ -23,6 +25,9 @@ pub struct Config {
     pub registration: Registration,
     /// How far ahead a schedule's rows are published.
     pub ahead_s: u32,
+    // It is empty by default, since the server then calls nobody. With its receiver here an aggregator hears of a change within a second,
+    // and not at its next poll. List each that asks for it. See journal/sep2-subscriptions.md.
+    pub notify: HashMap<Lfdi, Receiver>,
     enterprise: u32,
     capability_poll_s: u32,
     devices_poll_s: u32,
@@ -54,6 +59,8 @@ impl Default for Config {
             trust_clock: None,
             registration: Registration::InBand,
             ahead_s: 3_600,
+            notify: HashMap::new(),
+            notify_trust: None,
             enterprise: usual.enterprise,
             capability_poll_s: usual.capability_poll_s,
             devices_poll_s: usual.devices_poll_s,
@@ -73,8 +80,8 @@ impl Config {
             ensure!(!text.is_empty(), "it is empty");
             let mut config: Config = toml::from_str(&text)?;
             Fleet::default().configure(config.settings())?;
-            let Config { certificate, key, profile, gateways, data, .. } = &mut config;
-            for own in [certificate, key, profile, gateways, data] {
+            let Config { certificate, key, profile, gateways, data, notify_trust, .. } = &mut config;
+            for own in [certificate, key, profile, gateways, data].into_iter().chain(notify_trust) {
                 *own = std::path::absolute(path)?.with_file_name("").join(&*own);
             }
             Ok(config)

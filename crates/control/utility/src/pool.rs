@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::config::Config;
-use crate::driver::Rooftops;
+use crate::driver::{Memory, Rooftops};
 use crate::shared::{Shared, locked};
 
 const DISK_THREADS: usize = 8;
@@ -113,7 +113,8 @@ impl Pool {
         ensure!(!locked(&self.shared.inboxes).contains_key(&name), "it is a copy of the gateway {name}");
         let handle = self.runtime().handle().clone();
         let disk: RunDiskWork = Arc::new(move |work| drop(handle.spawn_blocking(work)));
-        let driver = |waker| Ok(Rooftops::new(self.shared.clone(), name.clone(), waker));
+        let memory = Memory::open(&config.data, disk.clone(), now());
+        let driver = |waker| Ok(Rooftops::new(self.shared.clone(), name.clone(), waker, memory));
         let mut daemon = Daemon::start_with(&config, folder, disk, driver)?;
         let (stopper, inbox, signs) = (daemon.stopper(), daemon.parts().1.inbox(), Arc::<Signs>::default());
         let _inside = self.runtime().enter();

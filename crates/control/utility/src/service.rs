@@ -4,13 +4,13 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use poletop_edge::{Watchdog, gateway};
 use poletop_operator::Client;
-use poletop_sep2::Limits;
-use poletop_sep2::tls::Identity;
+use poletop_sep2::tls::{Identity, Roots};
+use poletop_sep2::{Clock, Limits};
 use poletop_trust::Profile;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Builder;
@@ -19,10 +19,12 @@ use crate::config::Config;
 use crate::pool::{Pool, gateway_files};
 use crate::registrar::Registrar;
 use crate::seat::Seat;
-use crate::shared::{Reception, Shared, locked};
+use crate::shared::{Reception, Shared};
 use crate::tenure::HANDOVER;
 
 const CHORES_PERIOD: Duration = Duration::from_secs(1);
+/// A leap second is less.
+const LEAST_STEP: Duration = Duration::from_secs(2);
 const MOST_WAITING_ENROLMENTS: usize = 10_000;
 const BACKLOG: u32 = 4_096;
 /// Open files that are not clients': so many for each gateway, and these besides.
@@ -33,6 +35,7 @@ pub struct Service {
     file: PathBuf,
     config: Config,
     identity: Identity,
+    roots: Roots,
     profile: Profile,
     events: (mpsc::Sender<Event>, mpsc::Receiver<Event>),
 }
@@ -55,11 +58,17 @@ impl Service {
         };
         let identity = Identity::from_pem(&read(&config.certificate)?, &read(&config.key)?)
             .with_context(|| format!("cannot use {} with {}", config.certificate.display(), config.key.display()))?;
+        let roots = |path: &PathBuf| Roots::from_pem(&fs::read(path)?);
+        let roots = config
+            .notify_trust
+            .as_ref()
+            .map(|path| roots(path).with_context(|| format!("cannot use {}", path.display())));
+        let roots = roots.transpose()?.unwrap_or_default();
         gateway::WallClock::new(&gateway::Config { time_zone: config.time_zone.clone(), ..Default::default() })?;
         // It would take the place of a server that has them.
         ensure!(!gateway_files(&config).is_empty(), "there is no gateway under {}", config.gateways.display());
         let profile = Profile::load(&config.profile)?;
-        Ok(Service { file: file.to_owned(), config, identity, profile, events: mpsc::channel() })
+        Ok(Service { file: file.to_owned(), config, identity, roots, profile, events: mpsc::channel() })
     }
 
     /// Finds every other mistake that can be found without opening a port. Gives the number of gateways.
@@ -75,7 +84,7 @@ impl Service {
 
     /// `announce` is given the address when clients are first served. It fails if another server takes this one's place.
     pub fn run(self, announce: impl FnOnce(SocketAddr)) -> Result<()> {
-        let Service { file, config, identity, profile, events: (tell, events) } = self;
+        let Service { file, config, identity, roots, profile, events: (tell, events) } = self;
         let most_files = rlimit::increase_nofile_limit(u64::MAX).map_or(1_024, |most| most as usize);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let clients =
@@ -85,7 +94,7 @@ impl Service {
         let socket = bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
         let listener: TcpListener = clients.block_on(async { socket.listen(BACKLOG) })?;
         let shared = Arc::new(Shared::new(config.clone()));
-        shared.server.fleet().configure(config.settings())?;
+        shared.configure(config.clone())?;
         let mut pool = Pool::new(shared.clone(), config, (cores / 2).clamp(1, 4))?;
 
         let (registrar, requests) = mpsc::sync_channel(MOST_WAITING_ENROLMENTS);
@@ -117,7 +126,13 @@ impl Service {
                 let limits =
                     Limits { connections: spare.clamp(64, Limits::default().connections), ..Limits::default() };
                 let reception = Reception { shared: shared.clone(), registrar };
+                let seated = shared.clone();
+                let is_in_service = Arc::new(move || seated.tenure.is_held(poletop_edge::now()));
+                clients.spawn(shared.server.clone().notify(identity.clone(), roots.clone(), is_in_service));
                 clients.spawn(shared.server.clone().serve(listener, identity, limits, reception));
+            }
+            if let Err(error) = check_the_calendar(shared.server.clock()) {
+                break Err(error);
             }
             follow_the_file(&file, &shared, &mut mistake);
             if pool.have_all_turned() {
@@ -137,16 +152,47 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpSocket> {
     socket.bind(address).map(|()| socket)
 }
 
+/// The server's Time cannot follow a step of the calendar, which would move the end of every control. But clients and any successor
+/// go by the calendar, so a fresh start is the cure.
+fn check_the_calendar(clock: Clock) -> Result<()> {
+    let (before, calendar, after) =
+        (clock.exact(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), clock.exact());
+    let step = before.saturating_sub(calendar).max(calendar.saturating_sub(after));
+    ensure!(
+        step < LEAST_STEP,
+        "this machine's clock has been moved by {} s, so the server must start again",
+        step.as_secs()
+    );
+    Ok(())
+}
+
 /// With a mistake in it, the settings stay as they were.
 fn follow_the_file(file: &Path, shared: &Shared, logged: &mut Option<String>) {
-    let apply = |config: Config| {
-        shared.server.fleet().configure(config.settings())?;
-        *locked(&shared.config) = config;
-        Ok(())
-    };
-    let mistake = Config::read(file).and_then(apply).err().map(|error| format!("{error:#}"));
+    let mistake =
+        Config::read(file).and_then(|config| shared.configure(config)).err().map(|error| format!("{error:#}"));
     if let Some(mistake) = mistake.as_ref().filter(|_| mistake != *logged) {
         tracing::error!("{mistake}");
     }
     *logged = mistake;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+    use super::*;
+
+    #[test]
+    fn a_step_of_the_calendar_either_way_ends_the_server_and_a_leap_second_does_not() {
+        static STEP_S: AtomicI64 = AtomicI64::new(0);
+        let steady = || {
+            let calendar = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            Duration::from_secs_f64(calendar - 1e6 - STEP_S.load(Relaxed) as f64)
+        };
+        let clock = Clock::new(steady);
+        for (step_s, goes_on) in [(0, true), (1, true), (-1, true), (60, false), (-60, false)] {
+            STEP_S.store(step_s, Relaxed);
+            assert_eq!(check_the_calendar(clock).is_ok(), goes_on, "{step_s}");
+        }
+    }
 }

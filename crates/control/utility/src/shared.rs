@@ -49,6 +49,15 @@ impl Shared {
         Shared { server, tenure: Tenure::new(), config: Mutex::new(config), directory, inboxes }
     }
 
+    pub fn configure(&self, config: Config) -> anyhow::Result<()> {
+        let mut fleet = self.server.fleet();
+        fleet.configure(config.settings())?;
+        fleet.set_receivers(&config.notify);
+        drop(fleet);
+        *locked(&self.config) = config;
+        Ok(())
+    }
+
     pub fn directory(&self) -> Arc<Directory> {
         locked(&self.directory).clone()
     }

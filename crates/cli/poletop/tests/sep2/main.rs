@@ -77,6 +77,17 @@ fn operators_are_shown_a_power_that_no_rule_reads_and_told_of_a_home_that_export
 }
 
 #[test]
+fn a_server_that_is_started_again_goes_on_from_the_last_readings() {
+    let (mut rig, home) = one_home(&[], 60, 300);
+    home.post(VOLTS, 253, unix_s());
+    home.wait_for(2_000);
+    rig.signal("sep2", Signal::SIGTERM);
+    rig.wait_for("sep2");
+    let home = home.at(rig.serve("sep2").unwrap());
+    assert_eq!(eventually(|| home.running()).export_w, 2_000);
+}
+
+#[test]
 fn under_the_shortest_lease_each_control_lasts_until_the_next_poll() {
     let (rig, home) = one_home(&[], 8, 18);
     let first = home.wait_for(5_000);

@@ -4,3 +4,4 @@ mod abuse;
 mod access;
 mod resources;
 mod rig;
+mod subscriptions;

@@ -51,7 +51,6 @@ impl Utility for Channels {
 
 pub struct Rig {
     /// It has one thread, and the server ends with it.
-    #[allow(dead_code, reason = "only examples/costs.rs reads it")]
     pub runtime: Runtime,
     pub server: Server,
     pub clock: Clock,
@@ -101,7 +100,7 @@ impl Rig {
     }
 }
 
-/// The fuzzer's first requests, as if for this device. The response is to no real control.
+/// The fuzzer's first requests, as if for this device. The response is to no real control. Subscriptions need a receiver, and are left out.
 pub fn sound_requests(device: Lfdi) -> Vec<[String; 3]> {
     let text = fuzzing::SEED.replace(&fuzzing::OWN.to_string(), &device.to_string());
     let split = |request: &str| {
@@ -109,7 +108,7 @@ pub fn sound_requests(device: Lfdi) -> Vec<[String; 3]> {
         let (path, body) = rest.split_once('\n').unwrap();
         [method, path, body].map(str::to_owned)
     };
-    text.split('\x0c').map(split).collect()
+    text.split('\x0c').map(split).filter(|[_, path, _]| !path.contains("/sub")).collect()
 }
 
 /// The body of the first of those whose path ends so.

@@ -1,6 +1,7 @@
 //! One gateway's driver. It decides nothing: writes become the fleet's setpoints, and clients' reports become samples and evidence.
 
 mod ahead;
+mod memory;
 mod port;
 mod rooftop;
 mod telemetry;
@@ -17,6 +18,7 @@ use poletop_plan::write::OwnTimer;
 use poletop_plan::{Assignment, DeviceName, Revision};
 use poletop_sep2::{Clock, Time};
 
+pub use self::memory::Memory;
 use self::rooftop::Rooftop;
 use crate::directory::Directory;
 use crate::shared::{Inbox, Shared, locked};
@@ -40,6 +42,7 @@ pub struct Rooftops {
     /// The number of the last period in which it had the leases renewed.
     renewed: i64,
     ahead: ahead::Published,
+    memory: Memory,
 }
 
 /// What the assignment has to do with each device.
@@ -100,7 +103,7 @@ impl Work {
 }
 
 impl Rooftops {
-    pub fn new(shared: Arc<Shared>, name: Arc<str>, waker: Arc<Waker>) -> Rooftops {
+    pub fn new(shared: Arc<Shared>, name: Arc<str>, waker: Arc<Waker>, memory: Memory) -> Rooftops {
         Rooftops {
             shared,
             name,
@@ -113,6 +116,7 @@ impl Rooftops {
             work: Work::default(),
             renewed: 0,
             ahead: ahead::Published::default(),
+            memory,
         }
     }
 
@@ -153,10 +157,12 @@ impl Rooftops {
             }
             gateway.handle_own_timer(listed.name.clone(), Some(OwnTimer::default()));
         }
+        let (mut left, moment) = (std::mem::take(&mut self.memory.left), Moment::now(self.shared.server.clock()));
         for (name, rooftop) in &mut self.devices {
             if rooftop.follow(directory.by_name.get(name), now()) {
                 self.changed.insert(name.clone());
             }
+            rooftop.recall(&mut left, moment);
         }
         self.devices.retain(|name, it| it.has_outputs() || directory.gives(&self.name, name));
         self.directory = directory;
@@ -258,6 +264,7 @@ impl Driver for Rooftops {
         self.canvass.ask(&self.shared.tenure, gateway, now());
         self.renew_leases(gateway);
         let (moment, ahead_s) = (Moment::now(self.shared.server.clock()), locked(&self.shared.config).ahead_s);
+        self.memory.save_if_due(moment.instant, || self.devices.values().filter_map(Rooftop::to_store).collect());
         let are_rows_due = self.ahead.is_due(gateway, ahead_s, moment.time());
         let fleet = self.shared.server.fleet();
         self.devices.values_mut().for_each(|rooftop| rooftop.look_at(&fleet));
@@ -268,6 +275,10 @@ impl Driver for Rooftops {
                 self.changed.insert(name.clone());
             }
         }
+    }
+
+    fn flush(&self) {
+        self.memory.save_at_the_end(&self.devices.values().filter_map(Rooftop::to_store).collect());
     }
 
     fn failing_outputs(&self) -> usize {

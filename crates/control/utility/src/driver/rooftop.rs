@@ -1,6 +1,6 @@
 //! All that a driver knows of one device.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,10 +10,10 @@ use poletop_plan::DeviceName;
 use poletop_plan::schedule::Row;
 use poletop_plan::vocabulary::{POWER, VOLTAGE};
 use poletop_protocol::report::{Trouble, TroubleKind};
-use poletop_sep2::{Fleet, Report, Time};
+use poletop_sep2::{Fleet, Lfdi, Report, Time};
 
 use super::port::{Contact, Port};
-use super::telemetry::Telemetry;
+use super::telemetry::{Stored, Telemetry};
 use super::{Moment, ahead};
 use crate::directory::Listed;
 
@@ -118,6 +118,16 @@ impl Rooftop {
                 self.telemetry.hear_readings(&readings, &listed.row, moment);
                 self.ports.iter_mut().for_each(|port| port.hear_telemetry(&self.telemetry, &listed.row));
             }
+        }
+    }
+
+    pub fn to_store(&self) -> Option<(Lfdi, Vec<Stored>)> {
+        Some((self.listed.as_ref()?.lfdi(), self.telemetry.to_store()))
+    }
+
+    pub fn recall(&mut self, left: &mut HashMap<Lfdi, Vec<Stored>>, moment: Moment) {
+        if let Some((listed, stored)) = self.listed.as_ref().and_then(|it| Some((it, left.remove(&it.lfdi())?))) {
+            self.telemetry.recall(stored, &listed.row, moment);
         }
     }
 

@@ -7,6 +7,7 @@ use poletop_language::Sep2Row;
 use poletop_number::Number;
 use poletop_plan::vocabulary::{AVAILABLE_KW, KW, LOWEST_PU, POWER, PU, VOLTAGE};
 use poletop_sep2::{Field, Fields, FormKind, Output, Reading, Time};
+use serde::{Deserialize, Serialize};
 
 use super::Moment;
 
@@ -73,6 +74,10 @@ pub struct Sample {
     pub arrived: Instant,
     pub is_offered: bool,
 }
+
+/// A sample as the disk has it: its input, when its period began, and its values.
+#[derive(Serialize, Deserialize)]
+pub struct Stored(String, Time, Vec<f64>);
 
 #[derive(Clone, Copy)]
 struct Measured {
@@ -187,6 +192,20 @@ impl Telemetry {
         }
     }
 
+    pub fn to_store(&self) -> Vec<Stored> {
+        let stored =
+            |it: &Sample| Stored(it.input.name.to_string(), it.start, it.values.iter().map(|it| it.to_f64()).collect());
+        self.samples.iter().map(stored).collect()
+    }
+
+    pub fn recall(&mut self, stored: Vec<Stored>, row: &Sep2Row, moment: Moment) {
+        for Stored(input, start, values) in stored {
+            if let Some(start) = self.believe(Some(start), row, moment) {
+                self.set(&input, &values, start, row, moment);
+            }
+        }
+    }
+
     /// Nothing is ever dated by its arrival, since a client may have kept it through an outage.
     fn believe(&mut self, start: Option<Time>, row: &Sep2Row, moment: Moment) -> Option<Time> {
         self.trouble = match start {
@@ -211,8 +230,8 @@ impl Telemetry {
 
     /// A repeat, or an older one, changes nothing.
     fn set(&mut self, input: &str, values: &[f64], start: Time, row: &Sep2Row, moment: Moment) {
-        let input =
-            INPUTS.iter().find(|it| *it.name == *input && it.columns.len() == values.len()).expect("it is listed");
+        let is_it = |it: &&Input| *it.name == *input && it.columns.len() == values.len();
+        let Some(input) = INPUTS.iter().find(is_it) else { return };
         let values = Vec::from_iter(values.iter().copied().map(Number::from_f64));
         let taken = moment.instant_of(start - i64::from(row.clock_error_s));
         let new = Sample { input, values, start, taken, arrived: moment.instant, is_offered: false };
