@@ -124,6 +124,13 @@ impl Child {
 
     /// A site is given up on the word of two hosts, or soon after the last answer that reached it.
     pub(super) fn note_reach(&mut self, new: &Heard) {
+        // An idle standby's last answer, from before a site fell silent, shows nothing of that site.
+        if self.widest.as_ref().is_some_and(|it| new.frame.unreached < it.frame.unreached)
+            && self.fuller.as_ref().is_some_and(|(last, _)| new.frame.oldest < last.oldest + TICK)
+            && new.came - new.frame.oldest >= LEAST_LIMIT
+        {
+            return;
+        }
         self.narrower.retain(|rank| *rank != new.rank);
         self.orphans.retain(|rank| *rank != new.rank);
         if self.widest.as_ref().is_some_and(|widest| widest.frame.unreached < new.frame.unreached) {

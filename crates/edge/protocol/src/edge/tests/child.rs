@@ -539,3 +539,24 @@ fn an_answer_without_a_site_is_disputed_until_a_second_host_agrees_or_a_lease_ha
     hear(&mut child, 1, &short);
     assert!(!child.is_disputed(&answer, now));
 }
+
+#[test]
+fn only_younger_readings_of_a_site_that_two_hosts_have_given_up_dispute_that() {
+    let is_disputed_by = |age_ms: u32| {
+        let mut rig = Rig::new();
+        rig.hosts.fill(Host::Dead);
+        let now = rig.child.answer().unwrap().frame.oldest + SECOND * 7 / 4;
+        rig.run(now - rig.wire.now);
+        let (Rig { mut child, wire, .. }, down) = (rig, Header::Down(Down::default()));
+        let short = Frame { missing: 2, lacks: 1, unreached: 2, ..Frame::empty(1 << 40, now) };
+        for (host, age_ms, frame) in [(0, 0, &short), (1, 0, &short), (2, age_ms, &Frame::empty(1, now))] {
+            let sender = Sender { id: NodeId(host), is_gateway: false, boot: 0, sent: wire.now };
+            let note = Note::new(CHANNEL, down, Some(Dated { age_ms, frame: Arc::new(frame.clone()) }));
+            if let Some(answer) = child.hear(sender, note, &wire).unwrap().filter(|_| host < 2) {
+                child.take(answer);
+            }
+        }
+        child.is_disputed(child.answer().unwrap(), now)
+    };
+    assert_eq!([1_750, 1_400].map(is_disputed_by), [false, true]);
+}
