@@ -247,7 +247,10 @@ impl Leaf {
             if !self.edge.prefers(&answer, &out.links) {
                 continue;
             }
-            if !out.has_come(self.edge.waits_until(&answer)) {
+            let is_deep = self.newest().charge.duty.depth > 1;
+            if !out.has_come(self.edge.waits_until(&answer))
+                || is_deep && !out.has_come(self.edge.waits_for_an_echo_until(&answer))
+            {
                 self.arrived.retain(|it| it.host != answer.host);
                 self.arrived.push(answer);
                 continue;

@@ -121,6 +121,13 @@ impl Heard {
         self.frame.news > held.frame.news || self.frame.fullness_beside(&held.frame).is_gt()
     }
 
+    /// Whether it has other values, and nothing that is more pressing.
+    pub(super) fn only_moves_from(&self, held: &Heard) -> bool {
+        self.frame.rows != held.frame.rows
+            && self.frame.differs_only_in_values(&held.frame)
+            && !self.has_more_than(held)
+    }
+
     /// Whether it is known to have no older reading, in any lane.
     pub fn follows(&self, earlier: &Heard) -> bool {
         let meets = |old: &Proof| {

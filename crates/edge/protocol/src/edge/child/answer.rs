@@ -39,18 +39,28 @@ impl Child {
     /// For a gateway: until when this answer is to wait for its own host's next, if that host is keeping up.
     ///
     /// Once another's has changed a value, its own host's are refused until they are proved to have no older reading. That takes two or
-    /// three ticks, and the other would meanwhile do so again.
+    /// three ticks, and the other would meanwhile do so again. The first does not wait, since that may be a failover.
     pub fn waits_until(&self, new: &Heard) -> Instant {
         let own = self.advance.filter(|own| Some(own.host) == self.host() && own.host != new.host);
         let Some((own, held)) = own.zip(self.answer.as_ref()) else { return Instant::LONG_AGO };
         if self.is_only_fuller(new, held) && new.frame.rows != held.frame.rows {
             return new.came + TICK / 2;
         }
-        let only_moves = new.frame.rows != held.frame.rows
-            && new.frame.differs_only_in_values(&held.frame)
-            && !new.has_more_than(held);
-        let may_wait = only_moves && new.frame.oldest - own.oldest < 2 * SOONEST;
+        let may_wait = new.only_moves_from(held)
+            && new.came - self.borrowed < 2 * RETRY
+            && new.frame.oldest - own.oldest < 2 * SOONEST;
         if may_wait { (own.came + 2 * TICK).min(held.frame.oldest + LEAST_LIMIT) } else { Instant::LONG_AGO }
+    }
+
+    /// The same in a deep tree, for a move that is no younger. Its maker may be the one that is cut off, and the leases would have
+    /// no time for a proof. So it waits for any echo that is on its way.
+    pub fn waits_for_an_echo_until(&self, new: &Heard) -> Instant {
+        let own = self.advance.filter(|own| Some(own.host) == self.host() && own.host != new.host);
+        let is_no_younger =
+            |held: &&Heard| new.only_moves_from(held) && new.frame.oldest - held.frame.oldest < TICK * 3 / 4;
+        let Some((own, _)) = own.zip(self.answer.as_ref().filter(is_no_younger)) else { return Instant::LONG_AGO };
+        let echo_due = self.notes.iter().filter(|it| it.at > self.echoed).map(|it| it.echo_due).min();
+        echo_due.unwrap_or(Instant::LONG_AGO).max(own.came + 2 * TICK).min(new.came + 2 * TICK)
     }
 
     /// Whether a standby's answer adds nothing but a gateway to its own host's. That host usually has as much a moment later.
@@ -81,6 +91,9 @@ impl Child {
     /// Holds an answer that [`Child::hear`] has given.
     pub fn take(&mut self, answer: Heard) {
         self.note_moves_in(&answer);
+        if answer.rank != self.chosen && self.answer.as_ref().is_some_and(|held| held.frame.rows != answer.frame.rows) {
+            self.borrowed = answer.came;
+        }
         if answer.frame.oldest >= (self.answers_oldest() + TICK / 4).max(answer.came - self.timing.lease()) {
             self.answered = answer.came;
         }

@@ -93,6 +93,8 @@ pub struct Child {
     rhythm: Option<Rhythm>,
     answer: Option<Heard>,
     advance: Option<Advance>,
+    /// When it last took another host's answer that had other rows.
+    borrowed: Instant,
     /// See [`Child::take_if_in_order`].
     unproved: Unproved<Heard>,
     /// While the answer that is held is unproved: the last that was not, which outputs may still be following.
@@ -185,6 +187,7 @@ impl Child {
             tried_better: Instant::LONG_AGO,
             heard_better: Instant::LONG_AGO,
             advance: None,
+            borrowed: Instant::LONG_AGO,
             rhythm: None,
             answer: None,
             unproved: Unproved::NONE,

@@ -273,8 +273,8 @@ fn it_asks_every_host_for_younger_readings_only_if_its_own_is_far_behind_one_tha
 }
 
 #[test]
-fn another_hosts_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_young() {
-    let wait = |own_age: u32, change: fn(&mut Frame)| {
+fn another_hosts_next_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_young() {
+    let waits = |own_age: u32, change: fn(&mut Frame)| {
         let mut rig = Rig::new();
         rig.hosts.fill(Host::Dead);
         rig.run(SECOND * 2);
@@ -283,16 +283,20 @@ fn another_hosts_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_yo
         let sender = Sender { id: NodeId(0), is_gateway: false, boot: 1, sent: now };
         let own = rig.child.hear(sender, Note::new(CHANNEL, down, Some(own)), &rig.wire).unwrap().unwrap();
         let mut frame = Frame::empty(1, own.frame.oldest + TICK);
-        rig.child.take(own);
+        rig.child.take(own.clone());
         frame.rows.push([1]);
         change(&mut frame);
         let other = Heard { host: NodeId(1), rank: 1, boot: 1, frame: Arc::new(frame), came: now };
-        (rig.child.waits_until(&other) - now).as_millis()
+        let (first, if_deep) = (rig.child.waits_until(&other), rig.child.waits_for_an_echo_until(&other));
+        rig.child.take(other.clone());
+        rig.child.take(own);
+        [first, if_deep, rig.child.waits_until(&other)].map(|until| (until - now).as_millis())
     };
-    assert_eq!([wait(500, |_| {}), wait(1_000, |_| {})], [400, 99]);
-    assert_eq!(wait(500, |it| it.news = 1), 0);
-    assert_eq!(wait(500, |it| it.rows = Default::default()), 0, "it only renews");
-    assert_eq!(wait(700, |it| it.oldest = it.oldest + TICK * 2), 0, "its own is far behind");
+    assert_eq!([waits(500, |_| {}), waits(1_000, |_| {})], [[0, 0, 400], [0, 0, 99]]);
+    assert_eq!(waits(500, |it| it.oldest = it.oldest - TICK), [0, 400, 400], "it is no younger");
+    assert_eq!(waits(500, |it| it.news = 1), [0; 3]);
+    assert_eq!(waits(500, |it| it.rows = Default::default()), [0; 3], "it only renews");
+    assert_eq!(waits(700, |it| it.oldest = it.oldest + TICK * 2), [0; 3], "its own is far behind");
 }
 
 #[test]
