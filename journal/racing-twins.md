@@ -19,6 +19,8 @@ Every figure is simulated. *Age* is that of the oldest answer that any gateway r
 
 ## Each change by itself
 
+*All that was kept* is from before the last change, which has [a section of its own](#which-answers-a-gateway-lets-wait).
+
 | a host fails at each of five levels: 12 draws of 19 s | age | answers replaced at over 1.5 s | answers not joined |
 | --- | --- | --- | --- |
 | before | 1,659 | 25.2 | 454 |
@@ -38,9 +40,27 @@ The first two changes gain nothing in that story. They are for harsh links, wher
 Trying a better host with each frame while it is heard, and letting no answer wait that is 500 ms younger, were measured only with the others.
 
 In the slowest failover, over 200 draws, refusals fell from 72 to 14, and the worst wait from 982 to 895. **The mean wait rose from 731 to 772,** since a gateway now lets a standby's answer wait.
-With no fault, twins' share of a pole's setpoints fell from 1.0% to about 0.2%.
 
-Mirroring every frame of every choice cost 12% of the bytes between controllers on a cellular day, and 11% on harsh links. So a host does that only unless its parent is keeping to a twin. The costs are then 0.2% and 3%, and a gateway's bytes on that day fell by 5%.
+Mirroring every frame of every choice cost 12% of the bytes between controllers on a cellular day, and 11% on harsh links. So a host does not do that while its parent is keeping to a twin. The costs are then 0.2% and 3%, and a gateway's bytes on that day fell by 5%.
+
+## Which answers a gateway lets wait
+
+At first every move of a standby's waited while the gateway's own host was keeping up. Two other tests then failed. A pole that was heard by nobody went on getting its parent's answers, and so kept up for half a second on old readings.
+And a standby that was cut off with the old root changed a value with an answer that was no younger, just before the first host's came. That second fault was older, and showed in 2 draws of 60 with no wait at all.
+
+Each column is the worst draw. The bounds are 2,000 ms for the first, and 1,000 for the rest.
+
+| which of a standby's moves wait | away, packets held back (16 to 48 draws) | a pole is not heard (12 to 16) | the old root is cut off (60 to 100) | the slowest failover (200) |
+| --- | --- | --- | --- | --- |
+| none | | 899 | 1,106 | |
+| each | 1,285 | 1,128 | 1,097 | 895 |
+| each, unless it is 300 ms younger than its own host's, and any that is no younger | 1,771 | 942 | 931 | 933 |
+| only while its own host's is refused, and any that is no younger | 2,081 | 827 | 931 | 933 |
+| the same, for the 600 ms of a proof even if the lease is older | 1,163 | | | 1,106 |
+| **any within a second of the last, and any that is no younger** | **1,380** | **823** | | **933** |
+
+A move that is no younger waits only in a deep tree, where its mean cost is 60 ms in a calm scope whose host has died. While each move waited, a pole that was back had its site for good from its first setpoint.
+It again takes turns for a moment, so that known issue stays.
 
 ## What failed
 
@@ -51,7 +71,7 @@ Mirroring every frame of every choice cost 12% of the bytes between controllers 
 | A part waits for its own host as a gateway does. | One lapse in 80 draws of pauses, as without it. Dropping the other's answer raised the age from 1,402 to 1,527. |
 | A parent stops taking a standby's frames while the first host's are waiting for a proof. | The age in five levels fell by 66 and 57 in two trials, and rose by 13 in a third. That is within the noise, for one more frame in each row of the table. |
 | A gateway waits until its answer is 1.3 s old, and not 1.1. | Away fell to 517, but three failovers in 200 took a second. |
-| A gateway lets an answer that is no younger wait for the echo that its host owes. | No change in a crowded feeder, where its own host had taken the same answer. A move on a flat tree took 800 ms in place of 660. |
+| A gateway lets an answer that is no younger wait for the echo that its host owes. | No change in a crowded feeder, where its own host had taken the same answer. A move on a flat tree took 800 ms in place of 660. It was later kept for deep trees. |
 | A node that wakes from a pause calls nobody, and is not urgent, for 100 or 250 ms. | 9% fewer bytes at gateways, and the same lapses. |
 | A standby's choice is mirrored twice, with all its frames. | The first host failed to join 2 answers in place of 16, for 9% more bytes between controllers. |
 
