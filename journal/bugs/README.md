@@ -241,6 +241,7 @@ Mostly in `gateway`.
 
 Mostly in `gateway` and `compiler`.
 
+- [A timer ended late, because the readings that it had asked for were refused](awaited-readings-were-refused-for-a-standbys-answer.md)
 - [W11: `for 2 s` was true after 1.3 s](w11-timer-ends-early.md)
 - [W23: a timer counted time over a threshold that had since been raised](w23-timer-counts-time-over-an-old-threshold.md)
 - [E20: a deploy that changed a timer wrote the fail-safe to its whole scope](e20-deploy-that-changes-a-timer.md)

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::Note;
+use super::{Heard, Note};
 use crate::Instant;
 use crate::link::Sender;
 use crate::timing::{PATIENCE, TICK};
@@ -38,6 +38,11 @@ impl Awaiting {
     /// That is the latest time that anybody has asked for, and a slow link makes it later, so others may need less.
     pub fn is_served_by(awaited: Instant, last: Instant, oldest: Instant) -> bool {
         last < awaited && (awaited <= oldest || awaited <= oldest + 2 * TICK && oldest - last >= TICK / 2)
+    }
+
+    /// Whether this is what the neighbour would send for our request, after a frame whose oldest reading was `held`.
+    pub fn is_met_by(&self, held: Instant, new: &Heard) -> bool {
+        self.is_standing(new.came) && Awaiting::is_served_by(self.ours, held, new.frame.oldest)
     }
 
     /// Whether no note has yet said what we are waiting for.

@@ -28,6 +28,17 @@ impl Child {
         let favour = |held| if has_our_hosts_move(held) { Favour::AtWork } else { Favour::None };
         self.fuller.as_ref().is_some_and(renews)
             || self.answer.as_ref().is_none_or(|held| held.yields_to(new, favour(held), late(held)))
+            || self.brings_what_is_awaited(new)
+    }
+
+    /// Whether its own host has the readings that it asked for, and that a standby's answer lacks. A timer below may be
+    /// waiting for them, and needs no proof. The host sends them once, so the next chance would be a beat later.
+    fn brings_what_is_awaited(&self, new: &Heard) -> bool {
+        self.answer.as_ref().is_some_and(|held| {
+            (new.rank == self.chosen && held.rank != self.chosen)
+                && self.awaiting.is_met_by(held.frame.oldest, new)
+                && !held.has_more_than(new)
+        })
     }
 
     pub(super) fn note_advance(&mut self, &Heard { host, ref frame, came, .. }: &Heard) {
@@ -110,7 +121,9 @@ impl Child {
         // Outputs may be unable to use the one that is held, so there is nothing to wait for.
         let was_unproved = self.in_order.is_some();
         self.in_order.take_if(|it| answer.follows(it));
-        let may_wait = |held: &Heard| !answer.follows(held) || self.is_only_fuller(&answer, held);
+        let may_wait = |held: &Heard| {
+            !answer.follows(held) && !self.brings_what_is_awaited(&answer) || self.is_only_fuller(&answer, held)
+        };
         match self.answer.as_ref().filter(|held| !was_unproved && !answer.is_from_same_start(held) && may_wait(held)) {
             Some(held) => unproved.put_off(answer, Favour::None, held, &rhythm),
             None => {
