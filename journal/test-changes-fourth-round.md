@@ -162,12 +162,13 @@ Their author wrote these rows.
 | The outside check takes `--lease`. Its lulls and pauses grow with that, and it has a new check, `upgraded`, with a forgery. | At the default they are as they were. |
 | Unit tests follow the new names and types of `Span`, `Lease` and the longest lease. | They assert the same. |
 
-## Two known issues that went, and draws side by side
+## Known issues that went, and draws side by side
 
 | change | is it as strict? |
 | --- | --- |
 | `only_a_long_burst_of_loss_ends_a_lease_on_harsh_links` had become a known issue, and is a plain test again. | It has the 120 draws and the assertion of `1dd232bf`. |
 | `gateways_that_go_dark_together_under_a_hub_cost_the_others_no_failsafe` is a plain test for the first time. | It allows no bystander's fail-safe in 40 draws. The known issue allowed 20 in each. |
+| `control_returns_in_time_after_many_faults_on_good_links` is a plain test for the first time. | It has the known issue's 16 draws, and allows no miss in any. |
 | `Issue::is_on_average` and two long tests play their draws side by side. | The draws and the bounds are the same, and so are the draws that count. |
 
 ## Read by a second reader later

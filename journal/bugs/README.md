@@ -100,7 +100,7 @@ Mostly in `protocol` and `daemon`.
 - [A narrow link between controllers stayed full](a-narrow-link-between-controllers-stays-full.md)
 - [A reminder went ahead of every reply](a-reminder-went-ahead-of-every-reply.md)
 - [On busy cores a renewal came after its lease, and a fail-safe came late](a-renewal-comes-after-its-lease.md)
-- [Control returns late after many faults on good links](control-returns-late-after-many-faults-on-good-links.md) **Open.**
+- [Control returns late after many faults on good links](control-returns-late-after-many-faults-on-good-links.md) **Partly open.**
 - [Six seeds that the fourth round's first search left untraced](six-seeds-of-the-fourth-round.md)
 - [An ordinary day sent four times the bytes, and once collapsed](an-ordinary-day-collapsed.md)
 - [A gateway that had moved called its new host ever more seldom](a-moved-gateway-called-its-new-host-ever-more-seldom.md)

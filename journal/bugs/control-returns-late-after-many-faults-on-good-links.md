@@ -6,6 +6,7 @@
 
 **Cause.** In the first seed's own draw, a move needed two permits, and each took 3 s after a spell of jitter. That fits the 2.5 s between a strained gateway's check-ins. The other draws were not traced.
 
-**Fix.** None was tried.
+**Fix.** None was made for it, but it stopped showing after founding became quicker and other changes of that time. Seed 77700882 had been late in about 12 draws of 28, by up to 1 s.
+It was then late in one of 24, by 5 ms, and that draw is not among the test's. So the margin is still thin. In that draw the gateway was summoned for 2 s before it had its permit.
 
-**Test.** `known_issue_control_returns_in_time_after_many_faults_on_good_links`.
+**Test.** `control_returns_in_time_after_many_faults_on_good_links`, which was a known issue.
