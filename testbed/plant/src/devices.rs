@@ -50,6 +50,13 @@ impl Body {
         buses.chain(inverters).chain((0..wiring.apparatus.len()).map(move |index| Body::Apparatus(feeder, index)))
     }
 
+    pub fn feeder(self) -> Option<usize> {
+        match self {
+            Body::Bus(feeder, _) | Body::Inverter(feeder, _) | Body::Apparatus(feeder, _) => Some(feeder),
+            Body::None => None,
+        }
+    }
+
     /// Carries a setpoint out in the physics. An output that this device does not have does nothing.
     pub fn obey(self, now: Time, output: &str, value: Number, feeders: &mut [Feeder]) {
         match (self, output) {

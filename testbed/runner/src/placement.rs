@@ -13,6 +13,8 @@ const MOST_CONTROLLERS: usize = 2_000;
 const MOST_ON_A_MACHINE: usize = 1_000;
 /// A shard is one thread. With a gateway for each bus this is some 300 sockets, and keeps it well under a core.
 const CONTROLLERS_IN_A_SHARD: usize = 32;
+/// A grid with more buses to each controller has more shards.
+const BUSES_IN_A_SHARD: usize = 600;
 /// Each gateway takes a free port, and Linux hands out only some 28,000 for an address.
 const BUSES_ON_AN_ADDRESS: usize = 16_000;
 
@@ -56,9 +58,10 @@ impl Placement {
         ensure!(machines.iter().all_unique(), "each machine needs an address of its own");
         ensure!(plants < used, "with {plants} machines for the plant, none is left for the controllers");
         let plant_machines = if plants == 0 { used } else { plants };
-        let count = members.len().div_ceil(CONTROLLERS_IN_A_SHARD).next_multiple_of(plant_machines);
-        let (mut hosts, mut shards, mut dealt) = (vec![0; members.len()], Vec::new(), 0);
         let buses = cells(&scenario.grid, "bus", ["id"]).len();
+        let count = members.len().div_ceil(CONTROLLERS_IN_A_SHARD).max(buses / BUSES_IN_A_SHARD);
+        let (count, buses) = (count.next_multiple_of(plant_machines), buses / plant_machines);
+        let (mut hosts, mut shards, mut dealt) = (vec![0; members.len()], Vec::new(), 0);
         for (shard, areas) in poletop_plant::shards(scenario, count)?.into_iter().enumerate() {
             let machine = shard % plant_machines;
             for controller in areas.iter().flat_map(|area| members.iter().positions(move |member| member.area == *area))
@@ -66,7 +69,7 @@ impl Placement {
                 hosts[controller] = if plants == 0 { machine } else { plants + dealt % (used - plants) };
                 dealt += 1;
             }
-            let address = gateways_address(machines[machine], shard, buses / plant_machines);
+            let address = gateways_address(machines[machine], shard, buses);
             shards.push(ShardPlace { name: format!("plant-{shard}"), machine: machines[machine], address, areas });
         }
         let fits = hosts.len() <= MOST_CONTROLLERS && hosts.iter().counts().values().all(|n| *n <= MOST_ON_A_MACHINE);

@@ -40,6 +40,10 @@ pub struct Scenario {
     pub meters: BTreeMap<String, Duration>,
     /// The share of a core that each board has. In simulation only.
     pub board_cores: f64,
+    // Off by default, since it makes the start lighter than it is. It lets a machine be measured with more gateways than it can
+    // start at once, so give it only for that, and say so beside each figure. See journal/less-for-each-turn.md.
+    /// The gateways are switched on feeder by feeder, evenly over this time.
+    pub start_over: Option<Duration>,
     // Off by default, since no real controller does this. The fault search turns it on, as should any test of bands.
     // There is no gain to measure. See journal/bands.md.
     /// Controllers hand out wrong bands, to show that no promise rests on them. In simulation only.
@@ -147,6 +151,7 @@ impl Scenario {
             devices: Devices::default(),
             meters: BTreeMap::new(),
             board_cores: 1.0,
+            start_over: None,
             wrong_bands: None,
             drift_ppm: 0.0,
             clocks_stop_in_pauses: false,
@@ -167,6 +172,11 @@ impl Scenario {
             Happening::Plant(change) => Some((event.at, change)),
             _ => None,
         })
+    }
+
+    /// Second 0 comes after this long, even if some devices are not yet under control.
+    pub fn start_limit(&self) -> Duration {
+        START_LIMIT + self.start_over.unwrap_or_default()
     }
 
     /// Whether its readings are frozen for good at some time, which is how a scenario asks for a test of convergence.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
-use poletop_scenario::{Action, Group, Network, START_LIMIT, Scenario, Timeline};
+use poletop_scenario::{Action, Group, Network, Scenario, Timeline};
 use poletop_setup::Membership;
 use rayon::prelude::*;
 
@@ -15,7 +15,7 @@ use crate::operator::{Operator, PATIENCE};
 use crate::region::{Region, Surroundings};
 use crate::world::World;
 
-/// Up to this many controllers, second 0 comes by [`START_LIMIT`], as in a real run. A larger grid is given that long again
+/// Up to this many controllers, second 0 comes by [`Scenario::start_limit`], as in a real run. A larger grid is given that long again
 /// and again, for as long as its first deploy is under way or more devices come under control.
 const MOST_IN_A_REAL_RUN: usize = 1_000;
 const LARGE_DEPLOY_PATIENCE: Duration = Duration::from_secs(300);
@@ -78,7 +78,7 @@ impl Story<'_> {
         }
         let mut controlled = None;
         loop {
-            self.run_until_controlled(self.world.now() + START_LIMIT)?;
+            self.run_until_controlled(self.world.now() + self.scenario.start_limit())?;
             if self.record.run.all_controlled || !is_large {
                 break;
             }

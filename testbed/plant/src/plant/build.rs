@@ -106,6 +106,7 @@ impl Plant {
             next_tick: Time(0),
             zero: None,
             length: scenario.length,
+            start_over: scenario.start_over,
             begun: false,
             calendar_ms: poletop_scenario::CALENDAR_S * 1_000,
             frozen_until: Time(0),

@@ -64,6 +64,8 @@ pub struct Plant {
     next_tick: Time,
     zero: Option<Time>,
     length: Duration,
+    /// See [`Scenario::start_over`](poletop_scenario::Scenario::start_over).
+    start_over: Option<Duration>,
     begun: bool,
     /// What the gateways' calendars read at the start, since 1970.
     calendar_ms: i64,
@@ -92,18 +94,29 @@ impl Plant {
     }
 
     /// In order of name. Other calls know a gateway by its place here.
-    pub fn gateways(&self) -> impl Iterator<Item = &GatewayInfo> {
+    pub fn gateways(&self) -> impl ExactSizeIterator<Item = &GatewayInfo> {
         self.field.nodes.iter().map(|node| &node.info)
     }
 
-    /// Switches every gateway on. Until then the devices are sampled, and nothing is written to them.
+    /// Switches every gateway on, at once unless the scenario says otherwise. Until then the devices are sampled, and nothing
+    /// is written to them.
     pub fn start_gateways(&mut self, configure: Configure) {
-        self.field.start(self.next_tick, configure);
+        match self.start_over {
+            Some(_) => self.start_gateways_in_turn(Duration::ZERO, configure),
+            None => self.field.start(self.next_tick, configure),
+        }
     }
 
     /// The same, but this long apart, for a driver that pays for their handshakes in real time.
-    pub fn start_gateways_in_turn(&mut self, gap: Duration, configure: Configure) {
-        self.field.start_in_turn(self.next_tick, gap, configure);
+    pub fn start_gateways_in_turn(&mut self, mut gap: Duration, configure: Configure) {
+        let mut order = Vec::from_iter(0..self.field.nodes.len());
+        if let Some(whole) = self.start_over {
+            // A feeder that lacks many of its gateways is not calm.
+            let feeder_of = |device: &usize| self.devices[*device].body.feeder();
+            order.sort_by_key(|&gateway| self.field.nodes[gateway].devices.iter().find_map(feeder_of));
+            gap = whole / order.len().max(1) as u32;
+        }
+        self.field.start_in_turn(self.next_tick, gap, &order, configure);
     }
 
     /// As [`advance`](Plant::advance), for a driver with a real clock. Each thing is still done at the time when it was

@@ -15,6 +15,9 @@ use super::sockets::Sockets;
 use crate::{Plant, Progress};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
+/// With more gateways than this, several datagrams come in most ticks. The plant then sleeps from tick to tick, since waking
+/// for each costs both ends more than the datagram. That makes each link slower by up to a tick.
+const MOST_GATEWAYS_WOKEN_FOR: usize = 400;
 
 pub struct Server {
     plant: Plant,
@@ -124,9 +127,13 @@ impl Server {
     /// Waits only until the plant has something to do.
     fn receive(&mut self) -> Result<()> {
         let Server { plant, sockets, clock, .. } = self;
-        let backlog = sockets.backlog();
+        let (backlog, mut patience) = (sockets.backlog(), plant.next_time() - clock.now());
+        if plant.gateways().len() > MOST_GATEWAYS_WOKEN_FOR && backlog.is_zero() {
+            std::thread::sleep(plant.next_tick() - clock.now());
+            patience = Duration::ZERO;
+        }
         // The clock is read after the bytes, so that an answer is never taken to have come sooner than it did.
-        sockets.receive(plant.next_time() - clock.now(), |gateway, controller, bytes| {
+        sockets.receive(patience, |gateway, controller, bytes| {
             let now = clock.now();
             plant.catch_up(now, backlog);
             // One that comes after the end would show its gateway that the clock has stood still.

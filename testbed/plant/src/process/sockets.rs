@@ -21,6 +21,8 @@ const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// Sending is half of a plant's work, since on loopback it also wakes the receiver. A feeder cannot be split between
 /// shards, so a plant has a thread to send for each so many gateways.
 const GATEWAYS_FOR_A_SENDER: usize = 400;
+/// Fewer datagrams than this cost less to send than a sender does to wake.
+const FEWEST_FOR_A_SENDER: usize = 16;
 /// With this many batches waiting for a sender the plant waits too, so that the delay shows in its lag.
 const MOST_WAITING_BATCHES: usize = 4;
 
@@ -131,7 +133,7 @@ impl Sockets {
             batches[batch].extend(self.controllers.get(&row).map(|&address| (gateway, address, bytes)));
         }
         for (index, batch) in batches.into_iter().enumerate().filter(|(_, batch)| !batch.is_empty()) {
-            match self.senders.get(index) {
+            match self.senders.get(index).filter(|_| batch.len() >= FEWEST_FOR_A_SENDER) {
                 Some(sender) => sender.send(batch).expect("a sender outlives its channel"),
                 None => transmit(&self.sockets, batch),
             }

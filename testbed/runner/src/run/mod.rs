@@ -11,7 +11,7 @@ use poletop_plant::Outage;
 use poletop_plant::process::Command;
 use poletop_record::{Record, Time};
 use poletop_scenario::Fault::{Deafness, FullDisk, Links, Partition};
-use poletop_scenario::{Action, Network, START_LIMIT, Scenario, Timeline, Traffic};
+use poletop_scenario::{Action, Network, Scenario, Timeline, Traffic};
 
 use crate::clock::Clock;
 use crate::cluster::Cluster;
@@ -100,7 +100,7 @@ impl<'a> Run<'a> {
         let mut record = Record::default();
         (record.run.seed, record.run.roster) = (scenario.seed, cluster.roster.clone());
         record.run.links.push((Time(0), scenario.links));
-        (record.run.zero, record.run.ends_frozen) = (Time(0) + START_LIMIT, scenario.ends_frozen());
+        (record.run.zero, record.run.ends_frozen) = (Time(0) + scenario.start_limit(), scenario.ends_frozen());
         record.run.share = options.share.as_ref().map(Share::for_record);
         Ok(Run {
             timeline: Timeline::new(scenario),

@@ -109,6 +109,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let gateways = section(&mut fields, "gateways", gateways);
     let attachment = fields.choice(Attachment::COLUMN, &Attachment::ALL.map(|it| (it.name(), it)));
     let board_cores = fields.number("board_cores", 0.001..=1000.0).unwrap_or(1.0);
+    let start_over = fields.number("start_over_s", 0.0..=3_600.0).map(Duration::from_secs_f64);
     let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
@@ -135,6 +136,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         devices,
         meters,
         board_cores,
+        start_over,
         wrong_bands,
         drift_ppm,
         clocks_stop_in_pauses,

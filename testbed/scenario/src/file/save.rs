@@ -52,6 +52,7 @@ impl Scenario {
                 self.opendss.as_ref().map(|model| Fields::default().with("opendss", &*model.to_string_lossy()).0),
             )
             .with("board_cores", self.board_cores)
+            .maybe("start_over_s", self.start_over.map(|it| it.as_secs_f64()))
             .maybe(
                 "wrong_bands",
                 crate::WrongBands::NAMED.iter().find(|it| Some(it.1) == self.wrong_bands).map(|it| it.0),

@@ -65,6 +65,15 @@ fn without_traces_cuts_are_left_unchecked_and_not_called_phantoms() {
 }
 
 #[test]
+fn second_0_waits_for_gateways_that_the_scenario_switches_on_slowly() {
+    let (Stage(mut scenario), folder) = (Stage::village("curtail", 1.0), tempfile::tempdir().unwrap());
+    scenario.start_over = Some(std::time::Duration::from_secs(25));
+    let saved = Scenario::load(&scenario.save(folder.path()).unwrap()).unwrap();
+    let run = simulate(&saved, Options::default()).unwrap().run;
+    assert!(run.all_controlled && (21.0..30.0).contains(&run.zero.seconds()), "second 0 was at {}", run.zero);
+}
+
+#[test]
 fn a_refused_first_program_is_an_error_with_the_reason() {
     let Stage(mut scenario) = Stage::village("curtail", 1.0);
     let text = scenario.program.text.replace("failsafe limit(I, min(Rated, 1.5))", "failsafe limit(I, Rated / 0)");
