@@ -82,11 +82,13 @@ impl Cell {
         Cell { marked: true, ..Cell::default() }
     }
 
+    #[inline]
     pub fn row(&self, row: usize) -> &[Word] {
         let width = self.words.len() / self.count.max(1) as usize;
         &self.words[row * width..][..width]
     }
 
+    #[inline]
     pub fn rows(&self) -> impl Iterator<Item = &[Word]> {
         let count = self.count as usize;
         let width = if count > 1 { self.words.len() / count } else { self.words.len() };

@@ -5,7 +5,7 @@ use std::ops::Range;
 use poletop_number::Bounds;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
+use smallvec::{Array, SmallVec};
 
 use crate::Word;
 use crate::packing::{FEWEST_PACKED, most_words, pack, put, take, unpack};
@@ -41,8 +41,10 @@ impl Rows {
     /// Adds the words of one cell.
     pub fn push(&mut self, words: impl IntoIterator<Item = Word>) {
         let start = self.words.len();
-        self.words.extend(words);
-        self.tables.extend(Some(start..self.words.len()).filter(|run| run.len() >= FEWEST_PACKED));
+        words.into_iter().for_each(|word| self.words.push(word));
+        if self.words.len() - start >= FEWEST_PACKED {
+            self.tables.push(start..self.words.len());
+        }
     }
 
     /// Has all the words travel as one table, if they are in none and that takes fewer bytes.
@@ -51,7 +53,7 @@ impl Rows {
             let (mut loose, mut packed) = (Bytes::new(), Bytes::new());
             self.words.iter().for_each(|&word| put(&mut loose, word));
             pack(&self.words, &mut packed);
-            self.tables.extend((packed.len() < shorten::<Bytes>(&loose).len()).then_some(0..self.words.len()));
+            self.tables.extend((packed.len() < shorten(&loose).len()).then_some(0..self.words.len()));
         }
     }
 
@@ -63,7 +65,7 @@ impl Rows {
 
     /// The shape comes first, and then each table, with its place and its length. A shape of one small byte with no tables
     /// is only that byte. The words that are in no table take up the rest, as variable-length integers.
-    pub fn write(&self, bytes: &mut impl Extend<u8>) {
+    pub fn write(&self, bytes: &mut SmallVec<impl Array<Item = u8>>) {
         let (mut loose, mut tables, mut done) = (Bytes::new(), Bytes::new(), 0);
         for table in &self.tables {
             self.words[done..table.start].iter().for_each(|&word| put(&mut loose, word));
@@ -73,13 +75,13 @@ impl Rows {
         }
         self.words[done..].iter().for_each(|&word| put(&mut loose, word));
         match self.shape[..] {
-            [small] if small != LONG_HEADING && tables.is_empty() => bytes.extend([small]),
+            [small] if small != LONG_HEADING && tables.is_empty() => bytes.push(small),
             _ => {
-                let heading = (LONG_HEADING, shorten::<Bytes>(&self.shape), tables);
+                let heading = (LONG_HEADING, shorten(&self.shape), tables);
                 bytes.extend(postcard::to_extend(&heading, Bytes::new()).expect("bytes always encode"));
             }
         }
-        bytes.extend(shorten::<Bytes>(&loose));
+        bytes.extend_from_slice(&shorten(&loose));
     }
 
     /// Takes all of what [`Rows::write`] gave. `None` if that is damaged.
@@ -88,7 +90,7 @@ impl Rows {
             ([LONG_HEADING], rest) => postcard::take_from_bytes(rest).ok()?,
             (small, rest) => ((small, &[]), rest),
         };
-        let (mut rows, loose) = (Rows { shape: lengthen(shape)?, ..Rows::default() }, lengthen::<Bytes>(loose)?);
+        let (mut rows, loose) = (Rows { shape: lengthen(shape)?, ..Rows::default() }, lengthen::<[u8; 64]>(loose)?);
         let mut loose = &loose[..];
         while !tables.is_empty() {
             (0..take(&mut tables)?).try_for_each(|_| rows.read_word(&mut loose))?;

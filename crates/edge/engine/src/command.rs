@@ -6,9 +6,10 @@ use smallvec::SmallVec;
 
 /// The cell of one input. A reading with the wrong number of values, or with one outside its range, is missing.
 pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) -> Cell {
-    let words: Option<SmallVec<_>> = values.map(|values| values.iter().map(|value| value.millionths()).collect());
-    match words {
-        Some(words) if is_reading(circuit, input, &words) => Cell { marked: false, count: 1, words },
+    let mut words = SmallVec::new();
+    values.into_iter().flatten().for_each(|value| words.push(value.millionths()));
+    match values {
+        Some(_) if is_reading(circuit, input, &words) => Cell { marked: false, count: 1, words },
         _ if circuit.optional[input] => Cell::default(),
         _ => Cell::mark(),
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, Mode, OutputKind, Rows};
+use smallvec::SmallVec;
 
 use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
@@ -276,7 +277,9 @@ impl Evaluator {
         };
         let (count, slot) = (steps[at].cycle.max(1) as usize, own.len() - steps.len() + at);
         let first_cell = earlier.len() + slot;
-        let before: smallvec::SmallVec<[Cell; 1]> = own[slot..slot + count].iter().cloned().collect();
+        let copy = |cell: &Cell| Cell { words: SmallVec::from_slice(&cell.words), ..*cell };
+        let mut before = SmallVec::<[Cell; 1]>::new();
+        own[slot..slot + count].iter().for_each(|cell| before.push(copy(cell)));
         self.work += steps[at..at + count].iter().map(|step| 1 + step.reads().count() as u64).sum::<u64>();
         Pass { circuit, steps, earlier, own, scratch: &mut self.scratch }.run_from(at);
 

@@ -29,6 +29,7 @@ use crate::{Gateway, Instant, Saved};
 const MOST_NAMED: usize = 256;
 
 pub struct Overrides {
+    me: NodeId,
     directives: Directives,
     pub holdings: Holdings,
     /// The pieces that bound outputs, each with its terms as far as they apply.
@@ -85,6 +86,7 @@ impl Overrides {
         let mut holdings = Holdings::new(me, saved.manifests.clone(), directives.pieces().map(|(id, _)| id.subject));
         holdings.old_lifts.clone_from(&saved.old_lifts);
         Overrides {
+            me,
             holdings,
             directives,
             applied: Vec::new(),
@@ -273,7 +275,7 @@ impl Gateway {
         }
         let Gateway { overrides, out, signatures, revocations, .. } = self;
         let Some(given) = overrides.directives.hear(from, talk, out.now, &mut out.links) else { return };
-        let me = NodeId::of(&out.name);
+        let me = overrides.me;
         let is_wanted = |it: &Directive| it.is_for(me) || overrides.lacked_pieces(me).any(|name| name == it.name());
         match given.check(from, (&**signatures, revocations), &mut out.links) {
             Some(Checked::Piece(held)) if is_wanted(&held.sealed.directive) => self.take_piece(held, from),
@@ -359,7 +361,7 @@ impl Gateway {
         let is_lacking = overrides.holdings.lacks_a_part();
         overrides.lacking_since =
             overrides.lacking_since.filter(|_| !has_settled).or(Some(out.now)).filter(|_| is_lacking);
-        let me = NodeId::of(&out.name);
+        let me = overrides.me;
         let is_its = |name| overrides.directives.named(name).is_none_or(|piece| piece.is_for(me));
         if overrides.unmet.is_some_and(|(permit, _)| overrides.holdings.meets(permit, is_its)) {
             overrides.unmet = None;
@@ -430,7 +432,7 @@ impl Gateway {
     /// Hosts give each piece unasked, unless they think that the gateway has it.
     fn ask_for_pieces(&mut self) {
         let Gateway { overrides, hosts, out, .. } = self;
-        let lacks = Vec::from_iter(overrides.lacked_pieces(NodeId::of(&out.name)).take(MOST_OFFERED));
+        let lacks = Vec::from_iter(overrides.lacked_pieces(overrides.me).take(MOST_OFFERED));
         overrides.asked = overrides.asked.or(Some(out.now)).filter(|_| !lacks.is_empty());
         if overrides.asked.is_some_and(|at| out.has_come(at + LONGEST_ASKING_GAP)) {
             overrides.asked = Some(out.now);

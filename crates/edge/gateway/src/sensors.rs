@@ -298,8 +298,11 @@ impl Sensors {
     pub fn read(&self, id: SensorId, (input, timing): (&Input, Timing), now: Instant) -> Option<(Instant, Values)> {
         let sensor = &self.sensors[id.0];
         let (columns, (taken, values)) = (&sensor.columns, sensor.within(ShelfLife::of(input, timing), now)?);
-        let value = |wanted| Some(values[columns.iter().position(|column| column == wanted)?]);
-        Some((*taken, input.columns.iter().map(value).collect::<Option<_>>()?))
+        let mut wanted = Values::new();
+        for name in input.columns.iter() {
+            wanted.push(values[columns.iter().position(|column| column == name)?]);
+        }
+        Some((*taken, wanted))
     }
 
     /// What [`read`](Sensors::read) has given over the last few seconds, newest first.

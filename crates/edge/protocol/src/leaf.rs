@@ -11,7 +11,7 @@ pub fn encode_readings<'a>(readings: impl ExactSizeIterator<Item = Option<&'a [N
     let mut rows = Rows::of_shape(readings.len().div_ceil(8));
     for (input, values) in readings.enumerate() {
         rows.shape[input / 8] |= u8::from(values.is_some()) << (input % 8);
-        rows.words.extend(values.into_iter().flatten().map(|value| value.millionths()));
+        values.into_iter().flatten().for_each(|value| rows.words.push(value.millionths()));
     }
     rows
 }

@@ -247,7 +247,7 @@ impl Computations {
         let answer = |(place, heard): (usize, Option<&Heard>)| {
             let wanted = heard.map_or(&[][..], |heard| &heard.frame.wanted);
             let least = wanted.first().copied().min(passes.last().map(|(at, _)| self.each[*at].part.revision));
-            let mut frames = Vec::new();
+            let mut frames = Vec::with_capacity(passes.len());
             for (at, basis) in &passes {
                 let Live { part, computation, .. } = &mut self.each[*at];
                 frames.extend((Some(part.revision) >= least).then(|| computation.answer_to(place, basis)).flatten());

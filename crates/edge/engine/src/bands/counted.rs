@@ -7,7 +7,7 @@ use poletop_plan::{Circuit, Fold};
 use super::Run;
 
 /// By cell. Two candidates for a setpoint may conflict, and a neighbour may count what it is sent.
-pub fn find(circuit: &Circuit, runs: &[Run], cells: usize) -> Vec<bool> {
+pub fn find(circuit: &Circuit, cells: usize) -> Vec<bool> {
     let mut is_counted = vec![false; cells];
     let sent = circuit.to_parent.iter().chain(circuit.children.iter().flat_map(|child| &child.down));
     for cell in
@@ -15,7 +15,7 @@ pub fn find(circuit: &Circuit, runs: &[Run], cells: usize) -> Vec<bool> {
     {
         is_counted[cell as usize] = true;
     }
-    for run in runs.iter().rev() {
+    for run in Run::of(circuit, cells).iter().rev() {
         let mut counts_its_reads = false;
         for (step, cell) in run.each() {
             let folds = &circuit.merges[step.merge as usize];

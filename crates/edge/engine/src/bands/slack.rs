@@ -150,12 +150,6 @@ impl<'a> Term<'a> {
 }
 
 impl Registers<'_> {
-    fn work_out(&self, formula: &Formula) -> Nodes {
-        let mut nodes = Nodes::new();
-        self.add_nodes(formula, &mut nodes);
-        nodes
-    }
-
     fn add_nodes(&self, formula: &Formula, nodes: &mut Nodes) -> Node {
         let first = nodes.len();
         let (value, varies) = match formula {
@@ -177,7 +171,10 @@ impl Registers<'_> {
 
     /// Keeps a comparison as true, or as false, as it is.
     pub fn keep_outcome(&mut self, left: &Formula, op: Compare, right: &Formula) {
-        self.keep_outcome_of(Term(left, &self.work_out(left)), op, Term(right, &self.work_out(right)));
+        let mut nodes = Nodes::new();
+        let size = self.add_nodes(left, &mut nodes).size;
+        self.add_nodes(right, &mut nodes);
+        self.keep_outcome_of(Term(left, &nodes[..size]), op, Term(right, &nodes[size..]));
     }
 
     fn keep_outcome_of(&mut self, left: Term, op: Compare, right: Term) {
@@ -205,7 +202,9 @@ impl Registers<'_> {
     /// once, with all that is asked of it: a second visit would double the work at each level of nesting.
     pub fn hold(&mut self, formula: &Formula, slack: Slack) {
         if slack != Slack::ANY {
-            self.hold_term(Term(formula, &self.work_out(formula)), slack);
+            let mut nodes = Nodes::new();
+            self.add_nodes(formula, &mut nodes);
+            self.hold_term(Term(formula, &nodes), slack);
         }
     }
 

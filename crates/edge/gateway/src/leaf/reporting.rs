@@ -105,7 +105,7 @@ impl Leaf {
     /// Offers a frame of the newest readings under these plans.
     fn read(&mut self, readable: &[bool], devices: &Devices, out: &mut Outside) {
         let held = self.edge.answer().filter(|it| out.now - it.frame.oldest < self.newest().charge.lease());
-        let (held, mut frames, mut outer) = (held.map(|it| &it.frame), Vec::new(), None);
+        let (held, mut frames, mut outer) = (held.map(|it| &it.frame), Vec::with_capacity(self.plans.len()), None);
         let answered = self.plans.iter().position(|plan| held.is_some_and(|it| it.edition == plan.charge.edition()));
         self.plans.iter_mut().zip(readable).for_each(|(plan, &is_readable)| plan.is_reading = is_readable);
         for at in (0..self.plans.len()).filter(|&at| readable[at]) {

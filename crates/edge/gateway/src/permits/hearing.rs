@@ -93,7 +93,7 @@ impl Gateway {
         let Gateway { permits, assignment, devices, leaves, hosts, out, .. } = self;
         let lacked = std::mem::replace(&mut devices.outputs.saves.lacks_an_override, lacks);
         // The rows that they remember may bound the fail-safes which their word lets it write.
-        permits.rights.note_remembered(hosts.remembered_remit().filter(|_| !devices.states.awaits_the_hosts_rows()));
+        permits.rights.note_remembered(|| hosts.remembered_remit().filter(|_| !devices.states.awaits_the_hosts_rows()));
         permits.rights.note_newest_remembered(hosts.newest_remembered);
         let has_news = permits.review(assignment.as_ref(), out) || lacked != lacks;
         if has_news {

@@ -90,8 +90,8 @@ impl Rights {
     }
 
     /// It matters only until this start has a permit.
-    pub fn note_remembered(&mut self, remit: Option<Remit>) {
-        let remit = remit.filter(|it| self.stage != Stage::Permitted && it.revision > self.disk_knows_to);
+    pub fn note_remembered(&mut self, find: impl FnOnce() -> Option<Remit>) {
+        let remit = (self.stage != Stage::Permitted).then(find).flatten().filter(|it| it.revision > self.disk_knows_to);
         self.has_news |= std::mem::replace(&mut self.remembered, remit) != remit;
     }
 

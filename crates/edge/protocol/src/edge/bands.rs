@@ -156,7 +156,7 @@ impl Bands {
                 };
                 bytes[at] |= kind << (index * 2);
                 if kind == GIVEN {
-                    bytes.extend(crate::message::encode(&end.wrapping_sub(last)));
+                    bytes = postcard::to_extend(&end.wrapping_sub(last), bytes).expect("a word always encodes");
                     last = end;
                 }
             }
@@ -213,13 +213,13 @@ impl Bands {
 /// Neighbouring words mostly have the same kind of band.
 impl Serialize for Bands {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        shorten::<Vec<u8>>(&self.bytes).serialize(serializer)
+        serializer.serialize_bytes(&shorten(&self.bytes))
     }
 }
 
 impl<'de> Deserialize<'de> for Bands {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Bands, D::Error> {
-        let bytes: Option<Vec<u8>> = lengthen(&Vec::deserialize(deserializer)?);
+        let bytes = lengthen::<[u8; 128]>(&Vec::deserialize(deserializer)?);
         Ok(Bands::from_bytes(&bytes.ok_or_else(|| de::Error::custom("damaged bands"))?))
     }
 }

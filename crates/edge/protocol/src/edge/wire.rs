@@ -29,7 +29,8 @@ fn append(bytes: &mut Bytes, value: &(impl Serialize + ?Sized)) {
     struct Onto<'a>(&'a mut Bytes);
     impl Extend<u8> for Onto<'_> {
         fn extend<I: IntoIterator<Item = u8>>(&mut self, bytes: I) {
-            self.0.extend(bytes);
+            // They mostly come one at a time, which `SmallVec::extend` is slow at.
+            bytes.into_iter().for_each(|byte| self.0.push(byte));
         }
     }
     postcard::to_extend(value, Onto(bytes)).expect("a field always encodes");
@@ -100,7 +101,18 @@ impl Reader<'_> {
     }
 
     fn list<T: DeserializeOwned>(&mut self) -> Option<SmallVec<[T; 1]>> {
-        Some(self.option()?.into_iter().chain(self.field::<Vec<T>>()?).collect())
+        let mut items = self.option()?.map_or_else(SmallVec::new, |only| SmallVec::from_buf([only]));
+        self.option::<Vec<T>>()?.into_iter().for_each(|several| items.extend(several));
+        Some(items)
+    }
+
+    /// Some bytes that have a length. There are none if the field is left out.
+    fn block(&mut self) -> Option<&[u8]> {
+        let mut block = &[][..];
+        if self.flag() {
+            (block, self.bytes) = postcard::take_from_bytes(self.bytes).ok()?;
+        }
+        Some(block)
     }
 
     /// The rest of that block is skipped.
@@ -109,7 +121,7 @@ impl Reader<'_> {
     }
 
     fn skip_later(&mut self) -> Option<()> {
-        self.field::<Vec<u8>>().map(drop)
+        self.block().map(drop)
     }
 }
 
@@ -194,7 +206,7 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
         made: reader.option()?,
         stirs: reader.list()?,
         answers: reader.list()?,
-        proofs: read_proofs(&reader.field::<Vec<u8>>()?)?,
+        proofs: read_proofs(reader.block()?)?,
         missing: reader.field()?,
         lacks: reader.field()?,
         descent_ms: reader.field()?,
