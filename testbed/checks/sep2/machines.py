@@ -29,10 +29,13 @@ class Machines:
         shell(f"ip route add default via {network}.1", *there)
         return there
 
-    def cut_off(self, *names: str) -> None:
-        """Each from all other machines. The caller, with its clients and its operator, still reaches them."""
+    def cut_off(self, *names: str, together: bool = False) -> None:
+        """From all other machines. The caller, with its clients and its operator, still reaches them."""
+        side = f"'{{ {','.join(self.addresses[name] for name in names)} }}'"
+        if together:
+            shell(f"nft add rule ip cuts between ip saddr {side} ip daddr {side} accept")
         for end in ("saddr", "daddr"):
-            shell(f"nft add rule ip cuts between ip {end} '{{ {','.join(self.addresses[it] for it in names)} }}' drop")
+            shell(f"nft add rule ip cuts between ip {end} {side} drop")
 
     def heal(self) -> None:
         shell("nft flush chain ip cuts between")
