@@ -66,14 +66,14 @@ class Cluster(AbstractContextManager["Cluster"]):
     def __exit__(self, *_: object) -> None:
         self.kill(*self.processes)
 
-    def run(self, *arguments: str | Path) -> str:
+    def run(self, *arguments: str | Path, exits: Sequence[int] = (0,)) -> str:
         """An operator's command, which is also noted in `commands.log`."""
         env = os.environ | {"POLETOP_PROFILE": "cluster/operators/administer.toml"}
         command = [self.poletop, *arguments]
         done = subprocess.run(command, check=False, cwd=self.folder, env=env, capture_output=True, text=True)
         with (self.folder / "commands.log").open("a") as log:
             print(f"{time.time():.3f} $ poletop", *arguments, f"\n{done.stdout}{done.stderr}", end="", file=log)
-        if done.returncode:
+        if done.returncode not in exits:
             raise RuntimeError(f"poletop {arguments[0]} exited with {done.returncode}: {done.stderr}")
         return done.stdout
 

@@ -68,7 +68,8 @@ def main(poletop: Path, folder: Path) -> None:
             cluster.run("put", "order", "home=h1", f"kw={FIRST / 1000}", "--no-wait")
             wait_until("a limit, and two renewals", lambda: inverter.count(FIRST) >= 3)
             assert own.lfdi in cluster.run("facts")
-            cluster.run("stop", "--timeout", "120s")
+            # It cannot be confirmed before the client's next poll and post.
+            cluster.run("stop", exits=(0, 4))
             wait_until("the stop", lambda: inverter.count(0))
             cluster.run("put", "order", "home=h1", f"kw={SECOND / 1000}", "--no-wait")
             cluster.run("lift", "stop")
