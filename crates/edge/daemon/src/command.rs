@@ -97,7 +97,9 @@ pub fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
     }
     // `cp -r`, given twice, puts a copy of the folder inside it.
     let own = folder.join(gateway::CONFIG_FILE);
-    if let Some(name) = name_in(&own) {
+    if found.len() > 1
+        && let Some(name) = name_in(&own)
+    {
         for copy in found.extract_if(.., |file| *file != own && name_in(file).as_ref() == Some(&name)) {
             eprintln!("warning: {} is not run, since it is a copy of the gateway {name}", copy.display());
         }
