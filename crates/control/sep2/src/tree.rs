@@ -77,7 +77,10 @@ impl Fleet {
             }
             (Path::Of(lfdi, Part::Subscriptions), _) if lfdi == client => {
                 let subscriber @ Subscriber { topics, .. } = subscriber.ok_or(Refusal::NotFound)?;
-                list("SubscriptionList", settings.devices_poll_s).write(w, topics.len(), topics.len(), |w, nth| {
+                // A subscriber stops polling its controls, so only this list tells it that a restart has ended its subscriptions.
+                let poll_s =
+                    devices.front().map_or(settings.devices_poll_s, |it| listed(it.1).served.device.terms.poll_s);
+                list("SubscriptionList", poll_s).write(w, topics.len(), topics.len(), |w, nth| {
                     subscriber.write(w, client, topics[nth]).expect("it is listed");
                 });
             }

@@ -162,5 +162,7 @@ fn a_subscription_that_its_receiver_disowns_is_ended() {
     while it.client.get(&path).status == 200 {
         std::thread::sleep(Duration::from_millis(50));
     }
-    assert!(it.client.get(&format!("/edev/{}/sub?l=9", it.own)).body.contains(r#"all="0""#));
+    let list = it.client.get(&format!("/edev/{}/sub?l=9", it.own)).body;
+    let as_often_as_controls = format!(r#"pollRate="{}""#, device(HOME, it.own).terms.poll_s);
+    assert!(list.contains(r#"all="0""#) && list.contains(&as_often_as_controls), "{list}");
 }
