@@ -229,6 +229,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [Less for each turn](less-for-each-turn.md) | Yes |
 | [Where the time goes](where-the-time-goes.md) | A record |
 | [Overload still outlasts its cause](overload.md) | A record |
 | [What the fixes since a79917ef cost](what-the-fixes-since-a79917ef-cost.md) | A record |
