@@ -55,3 +55,29 @@ Within 32 s was too wide: links that only hold packets back then counted as narr
 **Tests.** `a_link_that_fills_again_is_spared_for_longer_and_a_pause_does_not_count`, and the two above.
 
 **Cost.** After two queues in quick succession, the cost above lasts for 32 s.
+
+## Every host of a site was at work
+
+The same test failed again, in 8 of 24 draws on two later commits. After a stall, late answers made the gateways ask every host, and each host took them on. A pole then carried its own site and its neighbour's, each with mirrors to three twins, so its answers stayed late.
+
+**Fix.** While its link is marked as narrow, a host mirrors once a second, and a standby leaves a child that has not chosen it to a better twin that it has heard in the last 1.5 s.
+Word of a silent child is still mirrored at once, since no value may change for want of a gateway that some twin hears. The last host always takes a child on.
+
+| | draws that end in a fail-safe | median time to spare, ms | fail-safes in the last 2 s, for each draw |
+| --- | --- | --- | --- |
+| before | 5 of 12 | 210 | 58 |
+| mirrors once in 400 ms | 0 of 8 | 1,090 | 29 |
+| once a second | 1 of 12 | 1,180 | 10 |
+| none but once a second to a twin whose own link is full | 3 of 12 | 290 | 39 |
+| the standby's rule alone | 0 of 12 | 720 | 60 |
+| that rule for the first host too | 1 of 12 | 810 | 25 |
+| both, only on a link that has filled twice | 1 of 20 | 820 | 39 |
+| both, and the last host refuses too | 1 of 20 | 2,280 | 4 |
+| **both** | **0 of 20** | **2,460** | **2** |
+
+The rows are of several nearby commits, and the first column is too coarse to tell most of them apart. When the last host refused too, the large site failed safe in nearly every stall:
+480 fail-safes for each draw, against 190 before and 220 now. Its reserve had probably taken the queues of the poles for its own.
+
+**Tests.** `a_standby_on_a_narrow_link_takes_a_child_on_only_once_its_better_twin_is_silent` and `on_a_narrow_link_only_word_of_a_silent_child_is_mirrored_more_than_once_a_second`.
+
+**Cost.** While the mark lasts, a twin's table is up to a second old, so it must call the children when it takes over.

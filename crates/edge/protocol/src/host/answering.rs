@@ -49,7 +49,7 @@ impl Host {
         self.arm(0..self.callers.len(), now);
     }
 
-    fn better_twin_heard(&self) -> Instant {
+    pub(super) fn better_twin_heard(&self) -> Instant {
         self.twins_heard.iter().take(self.rank).copied().fold(Instant::LONG_AGO, Instant::max)
     }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use poletop_plan::{NodeId, Revision};
 
 use super::caller::Caller;
+use super::mirroring::ON_A_NARROW_LINK;
 use super::table::Arrival;
 use super::{Host, Life, Post};
-use crate::edge::{Favour, Header, Heard, Kind, Note, Stranger};
+use crate::edge::{Favour, Header, Heard, Kind, Note, Stranger, Up};
 use crate::link::Sender;
 use crate::timing::{CALL_LIFE, TICK};
 use crate::{Frame, Instant};
@@ -17,6 +18,7 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        let up = if self.leaves_it_to_a_twin(up, post) { Up { kind: Kind::Reply, ..up } } else { up };
         if note.frame.is_none() && self.places[place].is_gateway {
             let has_restarted = self.table.held(place).map(|held| held.boot != sender.boot);
             if has_restarted != Some(false) {
@@ -99,6 +101,17 @@ impl Host {
         }
         self.arm(self.places[place].callers.clone(), now);
         Ok(())
+    }
+
+    /// Late answers make children ask every host. If a standby on a full link took them on, all of its answers would be later still.
+    /// The last host always does, since its twin may have just failed.
+    fn leaves_it_to_a_twin(&self, up: Up, post: &impl Post) -> bool {
+        let is_asking = !up.is_chosen && matches!(up.kind, Kind::Urgent | Kind::Plain);
+        let is_the_last = self.rank == self.twins.len();
+        is_asking
+            && post.is_narrow()
+            && !is_the_last
+            && post.now() - self.better_twin_heard() < ON_A_NARROW_LINK * 3 / 2
     }
 
     fn oldest_of(&self, place: usize) -> Instant {

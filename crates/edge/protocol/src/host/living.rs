@@ -99,7 +99,7 @@ impl Host {
     fn tell_of_life(&mut self, place: usize, now: Instant) {
         if now < self.places[place].life.until && self.places[place].called < now {
             self.outbox.living.insert(place as u32);
-            self.outbox.due = self.outbox.due.min(now + TICK);
+            self.outbox.hurry(now + TICK);
         }
     }
 

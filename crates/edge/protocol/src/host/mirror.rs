@@ -146,6 +146,8 @@ pub struct Outbox {
     /// Those that have given a sign of life since then, and no frame.
     pub living: BTreeSet<u32>,
     pub due: Instant,
+    /// Only word of a silent child goes sooner.
+    pub rests_until: Instant,
 }
 
 /// The frame of one child that was last passed on.
@@ -165,6 +167,7 @@ impl Outbox {
             called: BTreeSet::new(),
             living: BTreeSet::new(),
             due: Instant::NEVER,
+            rests_until: Instant::LONG_AGO,
         }
     }
 
@@ -173,6 +176,11 @@ impl Outbox {
             self.places.push(place);
         }
         self.due = self.due.min(now + TICK / 2);
+    }
+
+    /// It has word of a child that some host is about to do without.
+    pub fn hurry(&mut self, due: Instant) {
+        (self.due, self.rests_until) = (self.due.min(due), Instant::LONG_AGO);
     }
 
     /// Adds each frame that has come directly, and has never been passed on.

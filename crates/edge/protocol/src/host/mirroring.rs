@@ -13,6 +13,8 @@ use crate::{Instant, Remote};
 
 /// A full batch leaves room in its datagram for a mark of this many children.
 const LONG_MARK: usize = 24;
+/// The gap between mirrors on a link that cannot carry them. They would age the leases that they are meant to save.
+pub(super) const ON_A_NARROW_LINK: Duration = Duration::from_secs(1);
 
 impl Host {
     pub fn hear_mirror(&mut self, sender: Sender, mirror: Mirror, now: Instant) -> Result<(), Stranger> {
@@ -125,7 +127,7 @@ impl Host {
     }
 
     pub(super) fn mirror_due(&self) -> Instant {
-        self.outbox.due.max(self.mirror_from).max(self.mirrors.ready_at())
+        self.outbox.due.max(self.outbox.rests_until).max(self.mirror_from).max(self.mirrors.ready_at())
     }
 
     pub(super) fn mirror(&mut self, post: &mut impl Post) {
@@ -139,6 +141,7 @@ impl Host {
             post.now() + if post.is_full() { when_full } else { schedule.hold_off() * self.twins.len() as u32 };
         if post.is_narrow() {
             self.mirror_from = self.mirror_from.max(post.now() + TICK);
+            self.outbox.rests_until = post.now() + ON_A_NARROW_LINK;
         }
         let (now, lease, mut is_telling) = (post.now(), self.lease(), std::mem::take(&mut self.has_told));
         self.mirrors.take(now);

@@ -15,6 +15,7 @@ const PART: Channel = Channel { tree: TreeName(1), child: 9 };
 struct Outside {
     now: Instant,
     hop: Duration,
+    is_narrow: bool,
     notes: Vec<(NodeId, Note)>,
     mirrors: Vec<(NodeId, Mirror)>,
 }
@@ -30,6 +31,10 @@ impl crate::edge::Post for Outside {
 
     fn hop(&self, _: NodeId) -> Duration {
         self.hop
+    }
+
+    fn is_narrow(&self) -> bool {
+        self.is_narrow
     }
 
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
@@ -72,7 +77,7 @@ impl Rig {
             rank: 1,
             children: GATEWAYS.map(member).into(),
         };
-        let out = Outside { now: Instant(0), hop: TICK / 4, notes: Vec::new(), mirrors: Vec::new() };
+        let out = Outside { now: Instant(0), hop: TICK / 4, is_narrow: false, notes: Vec::new(), mirrors: Vec::new() };
         Rig { host: Host::new(family, &out), out }
     }
 
@@ -348,6 +353,34 @@ fn a_standby_that_is_asked_for_an_echo_sends_no_more_once_a_better_twin_is_heard
         rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[0] && note.frame.is_some()).count()
     };
     assert_eq!([answers(TWINS[0]), answers(TWINS[1])], [1, 2]);
+}
+
+#[test]
+fn a_standby_on_a_narrow_link_takes_a_child_on_only_once_its_better_twin_is_silent() {
+    let is_taken_on = |is_narrow, silence| {
+        let mut rig = Rig::new();
+        rig.out.is_narrow = is_narrow;
+        rig.hear_from(TWINS[0], 0, 1).unwrap();
+        rig.wait(silence);
+        rig.hear_an_urgent_note(0, 2);
+        rig.host.is_used(rig.out.now)
+    };
+    assert_eq!([is_taken_on(false, TICK), is_taken_on(true, TICK), is_taken_on(true, TICK * 8)], [true, false, true]);
+}
+
+#[test]
+fn on_a_narrow_link_only_word_of_a_silent_child_is_mirrored_more_than_once_a_second() {
+    let mut rig = Rig::new();
+    rig.out.is_narrow = true;
+    for id in 1..=6 {
+        (0..2).for_each(|place| rig.hear(place, id));
+        rig.wait(TICK);
+    }
+    assert_eq!(rig.out.mirrors.len(), 2 * TWINS.len());
+    let asks = Mirror { unheard: vec![0], ..Mirror::empty(PART) };
+    rig.host.hear_mirror(rig.sender(TWINS[1]), asks, rig.out.now).unwrap();
+    rig.wait(TICK);
+    assert_eq!(rig.out.mirrors.len(), 3 * TWINS.len());
 }
 
 #[test]

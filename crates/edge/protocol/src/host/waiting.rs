@@ -61,6 +61,7 @@ impl Host {
         let Place { due, called, .. } = *self.places.get(place).ok_or(Stranger)?;
         if now < due {
             self.outbox.add(place, now);
+            self.outbox.hurry(now + TICK / 2);
         } else if self.table.awaited_since(place).is_some() {
             self.places[place].called = called.min(now);
             self.review(place, now);
@@ -78,7 +79,7 @@ impl Host {
         self.outbox.called.insert(place as u32);
         // One that is already missing is worth no mirror of its own.
         if !self.table.has_given_up(place) {
-            self.outbox.due = self.outbox.due.min(now + TICK / 2);
+            self.outbox.hurry(now + TICK / 2);
             self.review(place, now);
         }
     }
