@@ -16,7 +16,7 @@ The first batch below left 90 seeds as they were, in release builds, and the sec
 
 | | | |
 | --- | --- | --- |
-| datagrams that `field` needs for each inverter | 3.8 a second | 143,000 for 38,000 |
+| datagrams that `field` needs for each inverter | 3.8 a second | 143,000 for 38,000, in `field-faults` |
 | so for 120,000 | 450,000 a second | |
 | what 32 cores have for each of those | 71 µs | with none to spare for a burst |
 | what a datagram costs on a full machine | 75 µs | 32 cores, and 430,000 a second |
@@ -35,7 +35,7 @@ together cost 337 µs for each gateway's second with 11 gateways, and 650 with 1
 
 | change | gain | |
 | --- | --- | --- |
-| **A turn touches less.** Samples and outputs are tallied in runs. Hosts with nothing to settle, and copies that are up to date, are passed over. | simulated 29.5 to 26.8 | Not split further. In profiles of the plant, the tally of samples fell from 8% to 1%, and that of outputs from 5% to 1%. |
+| **A turn touches less.** Samples and outputs are tallied in runs. Hosts with nothing to settle, and copies that are up to date, are passed over. | simulated 29.5 to 26.8 | Not split further. In profiles of the plant, the tally of samples fell from 4% to 1%, and that of outputs from 2.6% to 1.3%. |
 | **A real plant wakes no gateway for a timer that has moved.** | simulated 35 to 32, when tried there | A daemon never did. The simulator still does, or its seeds would play differently. |
 | Those two together | real plant 10.3 to 7.4 | The old build was still recovering from its start, with 147,000 datagrams a second against 120,000. So the gain is less. |
 | **A busy relay gathers packets for a millisecond.** | real relay 2.0 to 0.9 | The same flaw. A packet between boards is up to 2 ms later. |

@@ -122,3 +122,24 @@ fn the_history_has_the_reason_for_a_failsafe_that_a_wait_has_caused() {
     let reasons = Vec::from_iter(period.held_back.into_iter().map(|it| (it.because, it.outputs)));
     assert_eq!(reasons, [(Reason::LacksTheLiving.to_string(), [0].into())]);
 }
+
+#[test]
+fn the_history_weighs_each_value_of_an_output_by_how_long_it_stood() {
+    let mut rig = long_limited_to(4.0);
+    let began_ms = rig.now.0 / 1_000;
+    let pace = |rig: &Rig| Some((Pace { unix_ms: rig.now.0 / 1_000 - began_ms, period_s: 10 }, Cursor::default()));
+    let question = pace(&rig);
+    ask(&mut rig, question);
+    // The second period has 2 s of the first value, and ends amid the other.
+    for tick in 0..130 {
+        rig.answer(0, [set(if tick < 60 { 4.0 } else { 2.0 })]);
+        rig.wait(TICK);
+    }
+    let question = pace(&rig);
+    let page = ask(&mut rig, question).history.unwrap();
+    let mut periods = page.periods.iter().map(|bytes| Period::decode(bytes).unwrap());
+    let period = periods.find(|it| (it.began_ms - began_ms - 10_000).abs() < 200).unwrap();
+    let (values, time_ms) = (period.outputs[0].values, period.outputs[0].ms.iter().sum::<u32>());
+    assert_eq!(([values.least, values.most].map(Number::to_f64), time_ms), ([2.0, 4.0], period.length_ms));
+    assert!((values.mean.to_f64() - 2.4).abs() < 0.05, "{values:?}");
+}
