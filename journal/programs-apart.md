@@ -55,5 +55,5 @@ A cap that is put joins 52 scopes in a new tree, which waits 1.2 s for any gatew
 ## What is not done
 
 - `check` and `explain` sum the programs' costs, but a deploy judges each alone. A sum would walk every gateway at each change.
-- The search draws no schedules beside several programs. A record with no traces is checked only for the order of its writes.
+- Only the seeds from 309,000,000 draw schedules beside several programs. A record with no traces is checked only for the order of its writes.
 - The plant counts a program's fail-safe as served while another's fail-safe is tighter. `timing` and the plots read only the first program.

@@ -182,4 +182,4 @@ A model that wrote none of these read them.
 
 `a_stop_cannot_come_back_after_a_hundred_later_stops` is a plain test again. Eight planted bugs no longer applied, and are written for today's code. `frames-of-any-plan` now takes an answer's outer frame under every plan, since plans share one edge.
 
-The judges of several programs have [three more corrections](bugs/main-wrote-its-abstention-to-the-device.md#found-in-the-same-search). Each follows what the judges of one program already allow.
+The judges of several programs have [three more corrections](bugs/main-wrote-its-abstention-to-the-device.md#found-in-the-same-search). Each follows what the judges of one program already allow. [Three false alarms](bugs/main-wrote-its-abstention-to-the-device.md#three-more-false-alarms-of-the-judges) were corrected later.

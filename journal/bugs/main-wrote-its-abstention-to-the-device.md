@@ -23,3 +23,20 @@ About 380 new seeds with declared times and several programs were played. These 
 | 305100070 | `phantom`. | The judge's. An old disk wrote its fail-safe out of order, which cannot be cured and is counted apart for one program. | So it is for several. |
 
 Six more were late by 0.3 to 3 s, amid restarts on harsh links or slow boards, and were not traced further: 205000009, 205000073, 205000101, 305100020, 305100042 and 305100163.
+
+## Three more false alarms of the judges
+
+In each the device was right. The doctored records of `teams_doctored.rs` still fail as they should.
+
+| seed | complaint | the judge's mistake | correction |
+| --- | --- | --- | --- |
+| 309000038 | `phantom` | It took an output to be out of service if `main` wrote twice in the turn in which merging began, since the write before was never traced as a claim. | A write is a start's own if it was numbered under the same permit as one of its claims. |
+| 309000049 | `duplicate` | A new start's claim equalled the write in force, and nothing was written. | A first claim repeats nothing unless the device was given its value. |
+| 309000022 | `in_force` | A dead start's claim ran on for its 20 s, after the device had reverted on another program's 2 s. | The device's reversion ends a dead start's claims. |
+
+## Left as they are
+
+- 201962002, 305100042, 309000001: a new device waits for slow meters after its permit, and is at its fail-safe for under a second more than the judge allows.
+- 209000004: a gateway and its only host restarted 0.4 s after a schedule was saved. The row came back 0.5 s late, and the output was at its fail-safe meanwhile.
+- 205000116: a restarted gateway has no readings until its slow meters report, for which the judge does not allow.
+- Late, and not traced: 200000297 (0.1 s, harsh links), 205000009, 205000073, 205000101, 205000164, 300100004, 305100020, 305100163, 305100224, 305100286, 305100295, 305100327, 309000013. Later commits have redrawn them.

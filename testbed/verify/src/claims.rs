@@ -104,6 +104,8 @@ impl Claims {
                         log.add_own(*write);
                     } else if log.claimed.is_some_and(|(start, _)| last_heard[&start] < write.at) {
                         log.end_an_earlier_starts_claim(write.version, write.at);
+                        // The device has reverted, and no gateway is left to renew the claim.
+                        log.end_lease_if(|_| write.source == Source::Lapse, write.at);
                     }
                 };
                 let mut later = writes.iter().peekable();
@@ -116,8 +118,8 @@ impl Claims {
                 log.end_lease_if(|held| held.expires < record.run.end, Time::NEVER);
                 let reversions = log.reversions.iter().map(|&it| (output.as_str().into(), device.clone(), it));
                 alone.plant.obedience.reversions.extend(reversions);
-                // A new start's claim repeats nothing if the device was given another's value.
-                let has_lost = |claim: &&Write| writes.iter().any(|it| it.at == claim.at && it.value != claim.value);
+                // A new start's claim repeats nothing if the device was not given its value.
+                let has_lost = |claim: &&Write| !writes.iter().any(|it| (it.at, it.value) == (claim.at, claim.value));
                 let lost = log.writes.iter().filter(|it| log.after_own == Some(it.version)).filter(has_lost);
                 alone
                     .plant

@@ -129,10 +129,9 @@ struct Judge<'a, 't> {
 impl Judge<'_, '_> {
     /// Says whether it is the writer's.
     fn follow(&mut self, &Event { at, start, ref program, step }: &Event) -> bool {
-        let has_claimed = |version| {
-            let is_it =
-                |it: &Event| matches!(it.step, Step::Claims(claim) if (it.start, claim.version) == (start, version));
-            self.events.iter().any(is_it)
+        let is_of_this_start = |version: u64| {
+            let is_beside = |claim: TracedClaim| claim.version / VERSIONS_IN_A_PERMIT == version / VERSIONS_IN_A_PERMIT;
+            self.events.iter().any(|it| it.start == start && matches!(it.step, Step::Claims(claim) if is_beside(claim)))
         };
         let programs = self.starts.entry(start).or_default();
         match step {
@@ -143,7 +142,7 @@ impl Judge<'_, '_> {
                     .until(at)
                     .iter()
                     .rfind(|it| it.at < at)
-                    .is_some_and(|it| Some(it.revision) < self.merged_from && has_claimed(it.version));
+                    .is_some_and(|it| Some(it.revision) < self.merged_from && is_of_this_start(it.version));
                 let is_in_service = was_mains || programs.values().any(Standing::is_numbered);
                 let unheard = Standing::Unheard(failsafe, is_in_service.then(|| at + WITHIN));
                 if let Standing::Unheard(known, _) = programs.entry(program.clone()).or_insert(unheard) {
