@@ -39,4 +39,5 @@ In each the device was right. The doctored records of `teams_doctored.rs` still 
 - 201962002, 305100042, 309000001: a new device waits for slow meters after its permit, and is at its fail-safe for under a second more than the judge allows.
 - 209000004: a gateway and its only host restarted 0.4 s after a schedule was saved. The row came back 0.5 s late, and the output was at its fail-safe meanwhile.
 - 205000116: a restarted gateway has no readings until its slow meters report, for which the judge does not allow.
-- Late, and not traced: 200000297 (0.1 s, harsh links), 205000009, 205000073, 205000101, 205000164, 300100004, 305100020, 305100163, 305100224, 305100286, 305100295, 305100327, 309000013. Later commits have redrawn them.
+- 309000130, not traced: after gateways restarted, one device had no write until its long lease ran out, 13 s after a newer revision could have reached it.
+- Late, and not traced: 309000109, 309000133, 309000136 (harsh links), 200000297 (0.1 s, harsh links), 205000009, 205000073, 205000101, 205000164, 300100004, 305100020, 305100163, 305100224, 305100286, 305100295, 305100327, 309000013. Later commits have redrawn most of them.
