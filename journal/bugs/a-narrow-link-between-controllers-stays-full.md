@@ -81,3 +81,7 @@ The rows are of several nearby commits, and the first column is too coarse to te
 **Tests.** `a_standby_on_a_narrow_link_takes_a_child_on_only_once_its_better_twin_is_silent` and `on_a_narrow_link_only_word_of_a_silent_child_is_mirrored_more_than_once_a_second`.
 
 **Cost.** While the mark lasts, a twin's table is up to a second old, so it must call the children when it takes over.
+
+**A wrong guess:** that the mark could be trusted with so much. Links that only hold packets back get it by chance, from five slow round trips in a row, and two tests of those failed.
+The two rules now wait until 16 in a row have been slow, when the link is *jammed*. The test above then ends in a fail-safe in none of 20 draws, with a median of 2,270 ms to spare.
+`only_a_long_run_of_slow_round_trips_shows_a_link_to_be_jammed` tests that.

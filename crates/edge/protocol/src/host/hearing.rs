@@ -109,7 +109,7 @@ impl Host {
         let is_asking = !up.is_chosen && matches!(up.kind, Kind::Urgent | Kind::Plain);
         let is_the_last = self.rank == self.twins.len();
         is_asking
-            && post.is_narrow()
+            && post.is_jammed()
             && !is_the_last
             && post.now() - self.better_twin_heard() < ON_A_NARROW_LINK * 3 / 2
     }

@@ -141,6 +141,8 @@ impl Host {
             post.now() + if post.is_full() { when_full } else { schedule.hold_off() * self.twins.len() as u32 };
         if post.is_narrow() {
             self.mirror_from = self.mirror_from.max(post.now() + TICK);
+        }
+        if post.is_jammed() {
             self.outbox.rests_until = post.now() + ON_A_NARROW_LINK;
         }
         let (now, lease, mut is_telling) = (post.now(), self.lease(), std::mem::take(&mut self.has_told));

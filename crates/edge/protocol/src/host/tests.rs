@@ -37,6 +37,10 @@ impl crate::edge::Post for Outside {
         self.is_narrow
     }
 
+    fn is_jammed(&self) -> bool {
+        self.is_narrow
+    }
+
     fn age_for(&self, _: NodeId, then: Instant) -> Option<Duration> {
         Some(self.now - then)
     }

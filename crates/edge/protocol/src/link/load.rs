@@ -39,6 +39,8 @@ pub struct Load {
     long_queue_at: Instant,
     /// See [`Post::is_narrow`](crate::edge::Post::is_narrow).
     pub narrow_until: Instant,
+    /// See [`Post::is_jammed`](crate::edge::Post::is_jammed). It lasts for as long as the link then counts as narrow.
+    pub jammed_until: Instant,
     has_relapsed: bool,
     /// Until when a change of plan may be the cause of any delay.
     pub changing_until: Instant,
@@ -104,6 +106,7 @@ impl Load {
         changing_until: Instant::LONG_AGO,
         long_queue_at: Instant::LONG_AGO,
         narrow_until: Instant::LONG_AGO,
+        jammed_until: Instant::LONG_AGO,
         has_relapsed: false,
         missed: Instant::LONG_AGO,
         woke: Instant::LONG_AGO,
@@ -197,6 +200,9 @@ impl Load {
                     self.has_relapsed = now - self.narrow_until < NARROW / 4;
                 }
                 self.narrow_until = now + if self.has_relapsed { NARROW } else { PATIENCE * 2 };
+                if any.length >= SLOW_IN_A_ROW || now < self.jammed_until {
+                    self.jammed_until = self.narrow_until;
+                }
             }
         }
         if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
@@ -327,6 +333,18 @@ mod tests {
         load.note_turn(NOW, NOW - LATE);
         let spans = [0, 1, 2, 5, 50].map(|leases| spared_for(&mut load, NOW + PATIENCE * leases));
         assert_eq!(spans, [Duration::ZERO, PATIENCE * 2, PATIENCE * 2, NARROW, PATIENCE * 2]);
+    }
+
+    #[test]
+    fn only_a_long_run_of_slow_round_trips_shows_a_link_to_be_jammed() {
+        let sample = |took| Sample { took, mean: LATE, timeout: LATE, late: LATE, quickest: LATE / 8 };
+        let mut load = Load::NONE;
+        for peer in 0..100 {
+            load.note_round_trip(NOW, NodeId(peer), false, sample(if peer % 10 == 9 { LATE / 8 } else { LATE }));
+        }
+        assert!(load.jammed_until < NOW && NOW < load.narrow_until);
+        (0..SLOW_IN_A_ROW).for_each(|peer| load.note_round_trip(NOW, NodeId(peer.into()), false, sample(LATE)));
+        assert_eq!(load.jammed_until, load.narrow_until);
     }
 
     #[test]
