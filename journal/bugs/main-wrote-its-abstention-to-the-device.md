@@ -39,8 +39,11 @@ In each the device was right. The doctored records of `teams_doctored.rs` still 
 - 201962002, 305100042, 309000001: a new device waits for slow meters after its permit, and is at its fail-safe for under a second more than the judge allows.
 - 209000004: a gateway and its only host restarted 0.4 s after a schedule was saved. The row came back 0.5 s late, and the output was at its fail-safe meanwhile.
 - 205000116: a restarted gateway has no readings until its slow meters report, for which the judge does not allow.
-- **209000103, perhaps a stale setpoint; not traced.** Everything was killed at 288.2 s, and the gateway restarted at 288.8 s. A write that was to lapse at 295.2 s stayed until it was renewed at 296.8 s.
-  Its fail-safe has a schedule, and a schedule had just been saved.
-- 309000130, not traced: a restarted gateway let an output go and wrote no fail-safe, so its earlier start's setpoint stayed for the remaining 13 s of its lease.
-- 305200017, not traced: a write lapsed to 0, where the judge expected `main`'s fail-safe of 1.5. Three deploys had just been saved.
+- 309000130: a device was removed from the grid while its gateway was down. The gateway came back with its disk and wrote no fail-safe, so the setpoint stayed for the last 13 s of its lease. It is a known issue.
+- 305200017 is the judge's, and is not corrected. A gateway with no permit yet wrote 0, which is rightly the `take` of three programs' fail-safes. No claim had been traced, so the judge read it as `main`'s alone.
 - Late, and not traced: 309000109, 309000133, 309000136 and 305200010 (harsh links), 200000297 (0.1 s, harsh links), 205000009, 205000073, 205000101, 205000164, 300100004, 305100020, 305100163, 305100224, 305100286, 305100295, 305100327, 309000013. Later commits have redrawn most of them.
+
+## A stale setpoint that was the plant's
+
+In 209000103 a write outlived its lease by up to 1.7 s, on two builds. The inverter had moved while every gateway restarted, and its new gateway wrote one of its outputs. The plant kept a device's timers under the last gateway
+to write to any output, so it forgot those that the dead gateway had set. It now keeps the writer of each. The gateways were right.

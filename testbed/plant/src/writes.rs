@@ -19,6 +19,8 @@ struct OutputLog {
     writes: Vec<Write>,
     /// What the equipment goes to by itself when the last write expires.
     failsafe: Option<Number>,
+    /// The gateway that made the last write. Another may have written to the device's other outputs since.
+    writer: usize,
     in_failsafe: bool,
 }
 
@@ -42,9 +44,9 @@ impl Writes {
     }
 
     /// Without `keep`, a write takes the place of all before it.
-    pub fn add(&mut self, output: &Arc<str>, write: Write, failsafe: Option<Number>, keep: bool) {
+    pub fn add(&mut self, output: &Arc<str>, write: Write, failsafe: Option<Number>, writer: usize, keep: bool) {
         let log = self.log(output);
-        log.failsafe = failsafe;
+        (log.failsafe, log.writer) = (failsafe, writer);
         if !keep {
             log.writes.clear();
         }
@@ -68,6 +70,10 @@ impl Writes {
         })
     }
 
+    pub fn was_last_written_by(&self, output: &str, gateway: usize) -> bool {
+        self.outputs.iter().any(|log| &*log.name == output && log.writer == gateway)
+    }
+
     /// By output.
     pub fn finish(self) -> impl Iterator<Item = (Arc<str>, Vec<Write>)> {
         self.outputs.into_iter().map(|log| (log.name, log.writes))
@@ -80,6 +86,7 @@ impl Writes {
                 name: output.clone(),
                 writes: Vec::new(),
                 failsafe: None,
+                writer: 0,
                 in_failsafe: false,
             });
             self.outputs.len() - 1
