@@ -41,8 +41,11 @@ Permits do not fence a second copy of a gateway: "never run two" was the operato
 
 A gateway that has been refused while its server has no tenure keeps quiet, or it would take its sessions back. The disk remembers its claim, so a machine that reboots does not take the seat from its successor.
 
-Two costs remain. If all the hosts of all its gateways restart while there is no leader, the server waits for one, as a gateway that starts does. And a server that is cut off together with some hosts, which its successor cannot reach,
-cannot tell that from dead keepers. No rule can have both there, and I kept control.
+I first let any one host do, and took it that a server which is cut off together with some hosts was beyond cure. The faults check showed the price: both served, and 72 clients went back to an older fact.
+The cure is to make the *new* server wait. The old one needs a quarter of the hosts, and the new one over three quarters, or an operator's word. Majorities would have stopped control with two of three controllers dead, which is likelier
+than a move, and has no operator at hand. Once a disk has been alone it remembers that, so a restart waits for nobody.
+
+One cost remains. If the hosts all restart while there is no leader, the server waits for one, as a gateway that starts does.
 
 ## A calm lease is too old
 
@@ -57,6 +60,9 @@ The column is `sep2`, and not `lfdi`, since a grid in force may have an `lfdi` f
 Utilities publish envelopes above the default, a day ahead. A device would follow those with the cluster dead, through any tag or stop, which is what a lease is there to prevent. So a row is published only so far as it tightens the fail-safe.
 That is what a schedule already does at a gateway that is cut off. To let a home export more through an outage, lengthen the lease, up to an hour.
 
+At first a leased control displaced any row that it overlapped. A device was then a poll late for each row, and ignored the whole of it if the cluster died just before. Now the leased control is cut where a tighter row begins,
+and the rest of a row is published from the lease's end.
+
 ## What real clients showed
 
 - **I answered 503 while a device's setpoints were not yet known.** `py20305` registered a second after the server began, met that in its discovery, and stayed uncontrolled for the two minutes that I waited. It retries a failed connection, and not a status.
@@ -64,6 +70,9 @@ That is what a schedule already does at a gateway that is cut off. To let a home
 - **A `power` that no rule reads counted for 1.5 s,** so `status` called each home too slow, and the history had no energy. A driver can now say how long its samples stand for operators.
 - **The historian held a reading against the present limit,** however old it was. For a slow one it now takes the driver's verdict.
 - `py20305` calls an inverter's output *forward* in one mode and negative in another, and the standard's forward is into the premises. No rule fits all. Without the column `forward`, an inverter's power is its magnitude, which is right for anything that only generates.
+- **A restore of an older backup undid a registration.** `py20305` met a 404, dropped its program, never registered again, and kept its last limit for good. A running server now saves again what a restore has lost,
+  and a poll of a device's controls counts as its registration. That client would do the same if its device were taken from an aggregator, and no server can prevent it.
+- One phase, or one direction's register, was taken for the whole power, and could confirm a stop. What has been declared, or posted beside it, must now be there.
 - A client does not respond to its default control. So under an override even a fail-safe is sent as a control, or a stop could never be confirmed.
 
 ## Not built

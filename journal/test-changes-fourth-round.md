@@ -179,6 +179,7 @@ A model that wrote none of these read them.
 | --- | --- |
 | The answers of the thief in `sunspec/thief.rs` name the plan that they answer. | Stricter. A frame that names none is ignored, so the lie had no effect to undo. |
 | The plant's test of time in fail-safe counts the time before the first write. | Yes. The figure's meaning has changed, and it must still be exact to 10 ms. |
+| The IEEE 2030.5 test of aggregators looks for a deleted registration in the device's assignments, and not in its controls. | Yes. A poll of the controls now registers it again, which a new test shows. |
 
 `a_stop_cannot_come_back_after_a_hundred_later_stops` is a plain test again. Eight planted bugs no longer applied, and are written for today's code. `frames-of-any-plan` now takes an answer's outer frame under every plan, since plans share one edge.
 

@@ -9,6 +9,9 @@ pub const INVERTER: &str = "inverter";
 pub const VOLTAGE: &str = "voltage";
 pub const POWER: &str = "power";
 pub const LIMIT: &str = "limit";
+pub const EXPORT_LIMIT: &str = "export_limit";
+/// The outputs that curtail their device's `power(kw)`, though never to below their own value.
+pub const CURTAILING: [&str; 2] = [LIMIT, EXPORT_LIMIT];
 pub const REACTIVE: &str = "reactive";
 pub const DISCHARGE: &str = "discharge";
 pub const ALLOW: &str = "allow";

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use poletop_language::{Number, Relation};
 use poletop_plan::ProgramName;
-use poletop_plan::vocabulary::{AVAILABLE_KW, BUS, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
+use poletop_plan::vocabulary::{AVAILABLE_KW, BUS, CURTAILING, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
 use poletop_protocol::history::{Cause, Control, InputName, InputSummary, OutputSummary, Page, Period, Spell, Spread};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -96,8 +96,7 @@ impl<'c> Opened<'c> {
 
     /// What the device's limit withheld, shared out by what it fell short by under each cause.
     fn losses_by_cause(&self, (table, id): (&str, &str), device: &Device) -> Causes {
-        let Some((&(_, limit), lost_kwh)) = device.outputs.iter().find(|it| it.0 == LIMIT).zip(device.lost_kwh(true))
-        else {
+        let Some(((output, limit), lost_kwh)) = device.lowest_limit().zip(device.lost_kwh(true)) else {
             return Causes::default();
         };
         let shortfall = |spell: &Spell| {
@@ -107,6 +106,8 @@ impl<'c> Opened<'c> {
             Some((mean(AVAILABLE_KW)? - mean(KW)?.max(0.0)) * seconds(spell.covered_ms))
         };
         let spells = self.period.causes.iter().flat_map(|it| it.readings.iter().map(|spell| (&it.cause, spell)));
+        // A gateway sorts readings only by the causes of `limit`.
+        let spells = spells.filter(|_| output == LIMIT);
         let mut weights = Vec::from_iter(spells.filter_map(|(cause, spell)| Some((cause, shortfall(spell)?.max(0.0)))));
         if weights.is_empty() {
             weights.extend(self.causes(limit).filter(|&(_, is_last)| is_last).map(|(cause, _)| (cause, 1.0)));
@@ -185,14 +186,21 @@ impl Device<'_> {
         parts.map(kwh).reduce(|one, other| (one.0 + other.0, one.1 + other.1))
     }
 
+    fn lowest_limit(&self) -> Option<(&str, &OutputSummary)> {
+        let limits = self.outputs.iter().copied().filter(|(name, _)| CURTAILING.contains(name));
+        limits.min_by_key(|(name, it)| (it.values.least, *name != LIMIT))
+    }
+
     /// What it draws is not lost. Nor is more lost than its lowest limit could withhold, if no other setpoint holds it back: the
     /// rest went elsewhere, as into a battery of its own. With `by_the_limit`, what other setpoints may have cost is left out.
     fn lost_kwh(&self, by_the_limit: bool) -> Option<f64> {
         let is_known = |it: &OutputSummary| it.ms[Control::Unwritten.place()] == 0;
         let is_idle = |it: &OutputSummary| is_known(it) && [it.values.least, it.values.most] == [Number::ZERO; 2];
-        let (limits, others): (Vec<_>, Vec<_>) = self.outputs.iter().copied().partition(|(name, _)| *name == LIMIT);
-        let limit =
-            limits.first().filter(|(_, it)| is_known(it) && (by_the_limit || others.iter().all(|(_, it)| is_idle(it))));
+        let is_accounted_for = |(name, it): &(&str, &OutputSummary)| match CURTAILING.contains(name) {
+            true => is_known(it),
+            false => by_the_limit || is_idle(it),
+        };
+        let limit = self.lowest_limit().filter(|_| self.outputs.iter().all(is_accounted_for));
         let available = self.spreads(POWER, [AVAILABLE_KW]).into_iter().map(|([it], _)| it.most).max()?;
         let most_kw = limit.map_or(f64::INFINITY, |(_, it)| available.to_f64() - it.values.least.to_f64());
         let lost_kw = |[kw, available]: [f64; 2]| (available - kw.max(0.0)).min(most_kw).max(0.0);

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use jiff::civil::{self, Date};
 use jiff::{SignedDuration, Span, Timestamp};
-use poletop_plan::vocabulary::{LIMIT, VOLTAGE};
+use poletop_plan::vocabulary::{CURTAILING, LIMIT, VOLTAGE};
 
 use crate::api::{Past, Report, ReportQuery, ReportRow};
 use crate::store::{DeviceRow, FeederRow, Name, SetpointRow, Store, Time, TotalRow, Totals};
@@ -63,9 +63,12 @@ pub fn why(store: &Store, device: &str, at: Time) -> Result<Past> {
         setpoints.extend(store.read::<SetpointRow>(name)?.into_iter().filter(is_its));
     }
     let trouble_s = |row: &SetpointRow| row.failsafe_s + row.unwritten_s.unwrap_or(0.0);
-    let worst = setpoints
-        .iter()
-        .max_by(|a, b| trouble_s(a).total_cmp(&trouble_s(b)).then((a.output == LIMIT).cmp(&(b.output == LIMIT))));
+    // Of limits that are level, or not known, `limit` has the better sentence.
+    let kw = |row: &SetpointRow| row.least.filter(|_| CURTAILING.contains(&&*row.output)).unwrap_or(f64::INFINITY);
+    let worst = setpoints.iter().max_by(|a, b| {
+        let by_limit = kw(b).total_cmp(&kw(a)).then((a.output == LIMIT).cmp(&(b.output == LIMIT)));
+        trouble_s(a).total_cmp(&trouble_s(b)).then(by_limit)
+    });
     let summary = match worst {
         Some(setpoint) => sentence(setpoint) + &unwatched(setpoint, &measured).unwrap_or_default(),
         None if !measured.is_empty() => format!("No setpoint of {device} is recorded for that time."),

@@ -23,6 +23,8 @@ const MOST_STAGGER_S: u16 = 3600;
 pub(crate) struct Controls {
     setpoints: BTreeMap<Output, Setpoint>,
     schedule: Vec<Period>,
+    /// What the leases last called for. A scheduled period may cut into it.
+    granted: Option<Period>,
     /// In the standard's order: by start, and then the newest first.
     listed: Vec<Control>,
     past: Vec<Control>,
@@ -40,7 +42,6 @@ pub(crate) struct Control {
     pub(crate) created: Time,
     pub(crate) period: Period,
     pub(crate) ramp_cs: Option<u16>,
-    is_leased: bool,
     withdrawn: Option<(Status, Time)>,
 }
 
@@ -127,25 +128,21 @@ impl Controls {
         if !self.may_decide(now) {
             return;
         }
-        let leased = self.leased(now, terms);
-        let is_clear = |period: &&Period| leased.as_ref().is_none_or(|leased| !overlap(leased, period));
-        // By start. A leased period began no later than any that it is clear of.
-        let mut missing: BTreeMap<Time, (&Period, bool)> =
-            self.schedule.iter().filter(is_clear).map(|period| (period.start, (period, false))).collect();
-        missing.extend(leased.iter().map(|period| (period.start, (period, true))));
+        self.granted = self.leased(now, terms);
+        let mut missing = BTreeMap::from_iter(self.timeline(now).into_iter().map(|period| (period.start, period)));
 
         for control in self.listed.iter_mut().filter(|control| control.stands()) {
             let start = control.period.start;
-            if missing.get(&start) == Some(&(&control.period, control.is_leased)) && control.ramp_cs == terms.ramp_cs {
+            if missing.get(&start) == Some(&control.period) && control.ramp_cs == terms.ramp_cs {
                 missing.remove(&start);
             } else {
                 control.withdrawn = Some((Status::Superseded, now));
             }
         }
-        for (period, is_leased) in missing.into_values() {
-            let (period, ramp_cs) = (period.clone(), terms.ramp_cs);
+        for period in missing.into_values() {
+            let ramp_cs = terms.ramp_cs;
             let id = digest(&(now, period.start, period.end, period.stagger_s, &period.values, ramp_cs));
-            self.listed.push(Control { id, created: now, period, ramp_cs, is_leased, withdrawn: None });
+            self.listed.push(Control { id, created: now, period, ramp_cs, withdrawn: None });
             self.last_created = now;
         }
         self.cancel_the_unreplaced(now);
@@ -168,7 +165,37 @@ impl Controls {
         Some(values)
     }
 
-    /// The period that the leases call for: that of the standing control, if it will do.
+    /// The leases have the last word on a period that has begun. But the gateway cannot say ahead that they will follow one that has not, so
+    /// they give way to it wherever it is tighter. Whatever of a period outlasts them is published too, in case this is the last poll.
+    fn timeline(&self, now: Time) -> Vec<Period> {
+        let Some(leased) = &self.granted else { return self.schedule.clone() };
+        let tightened = |period: &Period| {
+            let tightest = |(output, &value): (&Output, &u32)| {
+                let scheduled = period.values.get(output).filter(|it| **it < self.setpoints[output].failsafe);
+                (*output, scheduled.map_or(value, |it| value.min(*it)))
+            };
+            Values::from_iter(leased.values.iter().map(tightest))
+        };
+        let cuts =
+            |period: &&Period| (now + 1..leased.end).contains(&period.start) && tightened(period) != leased.values;
+        let cut = self.schedule.iter().find(cuts).map_or(leased.end, |period| period.start);
+        let mut all = vec![Period { end: cut, ..leased.clone() }];
+        for period in &self.schedule {
+            if (cut..leased.end).contains(&period.start) {
+                let end = period.end.min(leased.end);
+                let stagger_s = i64::from(period.stagger_s).min((end - period.start) / 2) as u16;
+                all.push(Period { start: period.start, end, stagger_s, values: tightened(period) });
+            }
+            if leased.end <= period.start {
+                all.push(period.clone());
+            } else if leased.end < period.end {
+                all.push(Period { start: leased.end, stagger_s: 0, ..period.clone() });
+            }
+        }
+        all
+    }
+
+    /// The period that the leases call for: the last, if it will do.
     fn leased(&mut self, now: Time, terms: &Terms) -> Option<Period> {
         let (poll, error) = (i64::from(terms.poll_s), i64::from(terms.clock_error_s));
         // A control that ends by then may end before the next poll, if that is late and the client's clock is fast.
@@ -186,16 +213,19 @@ impl Controls {
         let value_of = |setpoint: &Setpoint| setpoint.lease.map_or(setpoint.failsafe, |lease| lease.value);
         let values: Values = self.setpoints.iter().map(|(output, setpoint)| (*output, value_of(setpoint))).collect();
 
-        let standing = self.listed.iter().find(|control| control.is_leased && control.stands());
         let will_do = |held: &&Period| {
             let is_running_out = held.end <= reach && held.end < end;
             // So that one missed poll leaves no gap, if the lease allows. The gain keeps a poll's several reads from each making one.
             let is_worth_renewing = held.end <= reach + poll && held.end + poll / 2 < end;
             held.values == values && held.end <= end && !is_running_out && !is_worth_renewing
         };
-        let kept = standing.filter(|control| control.ramp_cs == terms.ramp_cs).map(|control| &control.period);
         // It has begun by a slow clock too.
-        Some(kept.filter(will_do).cloned().unwrap_or(Period { start: now - error, end, stagger_s: 0, values }))
+        Some(self.granted.as_ref().filter(will_do).cloned().unwrap_or(Period {
+            start: now - error,
+            end,
+            stagger_s: 0,
+            values,
+        }))
     }
 
     /// Some clients ignore the mark, and find out for themselves what is superseded. So a control bears it only while a

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use imbl::Vector;
 
 use crate::controls::Controls;
-use crate::mirror::{Meter, Point, Posted};
+use crate::mirror::{self, Meter, Point, Posted};
 use crate::request::Refusal;
 use crate::subscriptions::Subscriber;
 use crate::xml::{Fragment, Hex, Parsed};
@@ -26,7 +26,7 @@ pub struct Fleet {
     pub(crate) devices: HashMap<Lfdi, Served>,
     pub(crate) subscribers: HashMap<Lfdi, Subscriber>,
     /// Of the devices that are expected, and have not registered.
-    unregistered: HashMap<Lfdi, Controls>,
+    pub(crate) unregistered: HashMap<Lfdi, Controls>,
     /// The point that each meter's mRID belongs to. The standard makes them unique across all clients.
     meters: HashMap<u128, (Lfdi, Hex)>,
 }
@@ -209,13 +209,14 @@ impl Fleet {
             return Err(Refusal::Conflict);
         }
         let served = &self.devices[&device];
-        let (meters, readings) = point.take(served.mirror(mrid).map_or(&[], |(_, meters)| meters), post)?;
+        let (meters, mut readings) = point.take(served.mirror(mrid).map_or(&[], |(_, meters)| meters), post)?;
         let is_full = served.mirror(mrid).is_err() && served.mirrors.len() == MOST_MIRRORS;
         self.remove_mirror(device, if is_full { served.mirrors[0].0.mrid } else { mrid });
 
         self.meters.extend(meters.iter().map(|meter| (meter.mrid, (device, mrid))));
         let served = self.devices.get_mut(&device).expect("it was found above");
         served.mirrors.push((point, meters));
+        readings.iter_mut().for_each(|it| it.declared_phases = mirror::declared_phases(&served.mirrors, it));
         let owner = served.device.owner;
         self.client(owner).mirrors.insert_ord((Reverse(mrid), device));
         Ok(readings)

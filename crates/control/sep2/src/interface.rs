@@ -231,6 +231,8 @@ pub struct Reading {
     pub start: Option<Time>,
     pub seconds: u32,
     pub quality_flags: Option<u16>,
+    /// Each [`ReadingKind::single_phase`] for which the device has declared a meter of this unit and role, as bits.
+    pub declared_phases: u8,
 }
 
 /// The standard's codes, each 0 if the client left it out.
@@ -244,4 +246,12 @@ pub struct ReadingKind {
     /// 1 is towards the customer, and 19 away.
     pub flow: u8,
     pub accumulation: u8,
+}
+
+impl ReadingKind {
+    /// 128, 64 or 32, whether or not it is measured to neutral. `None` if it is of several phases, or between two.
+    pub fn single_phase(&self) -> Option<u8> {
+        const TO_NEUTRAL: u8 = 1;
+        Some(self.phase & !TO_NEUTRAL).filter(|phase| [128, 64, 32].contains(phase))
+    }
 }

@@ -22,13 +22,15 @@ pub(crate) struct Meter {
     pub(crate) mrid: u128,
     kind: ReadingKind,
     power: i8,
+    /// How long each reading of a set lasts, or 0.
+    interval_s: u32,
 }
 
 /// One `MirrorMeterReading`, as it was posted.
 #[derive(Debug)]
 pub(crate) struct Posted {
     pub(crate) mrid: u128,
-    declared: Option<(ReadingKind, i8)>,
+    declared: Option<Meter>,
     samples: Vec<Sample>,
 }
 
@@ -36,6 +38,8 @@ pub(crate) struct Posted {
 struct Sample {
     value: i64,
     period: Option<(Time, u32)>,
+    /// How many come before it in its set, if the period is that of the whole set.
+    place: Option<u32>,
     quality_flags: Option<u16>,
 }
 
@@ -57,26 +61,35 @@ impl Point {
     pub(crate) fn take(&self, meters: &[Meter], post: &[Posted]) -> Parsed<(Vec<Meter>, Vec<Reading>)> {
         let (mut meters, mut readings) = (meters.to_vec(), Vec::new());
         for posted in post {
-            if let Some((kind, power)) = posted.declared {
+            if let Some(declared) = posted.declared {
                 meters.retain(|meter| meter.mrid != posted.mrid);
-                meters.push(Meter { mrid: posted.mrid, kind, power });
+                meters.push(declared);
             }
             let meter = meters.iter().find(|meter| meter.mrid == posted.mrid);
             let meter = meter.ok_or_else(|| Refusal::Invalid("a new MirrorMeterReading needs a ReadingType".into()))?;
             for sample in &posted.samples {
+                let period = sample.period_by(meter);
                 readings.push(Reading {
                     role_flags: self.role_flags.value as u16,
                     kind: meter.kind,
                     value: scaled(sample.value, meter.power)?,
-                    start: sample.period.map(|(start, _)| start),
-                    seconds: sample.period.map_or(0, |(_, seconds)| seconds),
+                    start: period.map(|(start, _)| start),
+                    seconds: period.map_or(0, |(_, seconds)| seconds),
                     quality_flags: sample.quality_flags,
+                    declared_phases: 0,
                 });
             }
         }
         meters.drain(..meters.len().saturating_sub(MOST_METERS));
         Ok((meters, readings))
     }
+}
+
+/// Among all of one device's points.
+pub(crate) fn declared_phases(points: &[(Point, Vec<Meter>)], reading: &Reading) -> u8 {
+    let alike = points.iter().filter(|(point, _)| point.role_flags.value as u16 == reading.role_flags);
+    let kinds = alike.flat_map(|(_, meters)| meters).map(|meter| meter.kind);
+    kinds.filter(|kind| kind.unit == reading.kind.unit).fold(0, |all, kind| all | kind.single_phase().unwrap_or(0))
 }
 
 impl Posted {
@@ -92,29 +105,45 @@ impl Posted {
         parent.all("MirrorMeterReading").map(Posted::read).collect()
     }
 
-    fn read(element: Element) -> Parsed<Posted> {
+    fn read<'a>(element: Element<'a>) -> Parsed<Posted> {
         let mut samples = Vec::new();
         for set in element.all("MirrorReadingSet") {
             let whole = set.required("timePeriod", period)?;
-            for reading in set.all("Reading") {
-                samples.extend(Sample::read(reading, Some(whole))?);
+            let numbered =
+                |reading: Element<'a>| Ok((reading.optional("localID", |id| id.hex(2))?.map(|id| id.value), reading));
+            let mut readings = set.all("Reading").map(numbered).collect::<Parsed<Vec<_>>>()?;
+            readings.sort_by_key(|(id, _)| *id);
+            for (place, (id, reading)) in (0..).zip(readings) {
+                let place = id.map(|_| place);
+                samples.extend(Sample::read(reading, Some(whole), place)?);
             }
         }
         let updated = element.optional("lastUpdateTime", Element::value)?.map(|time| (time, 0));
-        samples.extend(element.optional("Reading", |reading| Sample::read(reading, updated))?.flatten());
+        samples.extend(element.optional("Reading", |reading| Sample::read(reading, updated, None))?.flatten());
         let mrid = element.required("mRID", |mrid| mrid.hex(16))?.value;
-        Ok(Posted { mrid, declared: element.optional("ReadingType", reading_type)?, samples })
+        Ok(Posted { mrid, declared: element.optional("ReadingType", |kind| reading_type(kind, mrid))?, samples })
     }
 }
 
 impl Sample {
     /// `None` if it has no value.
-    fn read(reading: Element, otherwise: Option<(Time, u32)>) -> Parsed<Option<Sample>> {
+    fn read(reading: Element, otherwise: Option<(Time, u32)>, place: Option<u32>) -> Parsed<Option<Sample>> {
         const INT48: i64 = 1 << 47;
-        let period = reading.optional("timePeriod", period)?.or(otherwise);
+        let own = reading.optional("timePeriod", period)?;
+        let (period, place) = (own.or(otherwise), place.filter(|_| own.is_none()));
         let quality_flags = reading.optional("qualityFlags", |flags| flags.hex(2))?.map(|flags| flags.value as u16);
         let value = reading.optional("value", |value| value.within(-INT48, INT48))?;
-        Ok(value.map(|value| Sample { value, period, quality_flags }))
+        Ok(value.map(|value| Sample { value, period, place, quality_flags }))
+    }
+
+    /// Numbered readings follow each other through their set. Where the client has left one out, the rest seem older than they are.
+    fn period_by(&self, meter: &Meter) -> Option<(Time, u32)> {
+        let (start, seconds) = self.period?;
+        let offset = self.place.and_then(|place| place.checked_mul(meter.interval_s));
+        Some(match offset.filter(|offset| meter.interval_s > 0 && *offset < seconds) {
+            Some(offset) => (start.saturating_add(offset.into()), meter.interval_s),
+            None => (start, seconds),
+        })
     }
 }
 
@@ -122,7 +151,7 @@ fn period(element: Element) -> Parsed<(Time, u32)> {
     Ok((element.required("start", Element::value)?, element.required("duration", Element::value)?))
 }
 
-fn reading_type(element: Element) -> Parsed<(ReadingKind, i8)> {
+fn reading_type(element: Element, mrid: u128) -> Parsed<Meter> {
     let code = |name| element.optional(name, Element::value::<u8>).map(Option::unwrap_or_default);
     let kind = ReadingKind {
         unit: code("uom")?,
@@ -131,5 +160,6 @@ fn reading_type(element: Element) -> Parsed<(ReadingKind, i8)> {
         flow: code("flowDirection")?,
         accumulation: code("accumulationBehaviour")?,
     };
-    Ok((kind, element.optional("powerOfTenMultiplier", Element::multiplier)?.unwrap_or(0)))
+    let power = element.optional("powerOfTenMultiplier", Element::multiplier)?.unwrap_or(0);
+    Ok(Meter { mrid, kind, power, interval_s: element.optional("intervalLength", Element::value)?.unwrap_or(0) })
 }

@@ -242,6 +242,15 @@ impl<U: Utility> Connection<U> {
             }
         })?;
         let request = Request::parse(&head.method, head.uri.path(), head.uri.query().unwrap_or(""), &body.to_bytes())?;
+        // Only a client that has registered knows this path, so the record of that has been lost. A 404 would free the device for good.
+        let polled = if let Request::Get(path, _) = &request { path.polled() } else { None };
+        if let Some(device) = polled.filter(|device| server.fleet().unregistered.contains_key(device)) {
+            let saved =
+                timeout(*patience / 2, utility.save(Enrolment::Register { client, device, category: None })).await;
+            if matches!(saved, Ok(Err(Unsaved::Unavailable)) | Err(_)) {
+                return Err(Refusal::Silence);
+            }
+        }
         match self.outcome_of(client, request).await? {
             Outcome::Done(reply) => Ok(reply),
             Outcome::Reported(reply, device, report) => {

@@ -19,6 +19,7 @@ mod registrar;
 mod seat;
 mod service;
 mod shared;
+mod succession;
 mod tenure;
 
 pub use seat::Replaced;

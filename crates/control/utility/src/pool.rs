@@ -79,6 +79,7 @@ impl Pool {
         let (files, mut troubles) = (BTreeSet::from_iter(gateway_files(&self.config)), BTreeSet::new());
         for (_, ended) in self.running.extract_if(.., |_, it| it.task.is_finished()) {
             locked(&self.shared.inboxes).remove(&ended.name);
+            self.shared.tenure.forget(&ended.name);
         }
         let is_gone = |file: &PathBuf| !files.contains(file) && file.try_exists().is_ok_and(|exists| !exists);
         self.running.iter().filter(|(file, _)| is_gone(file)).for_each(|(_, it)| it.stop());

@@ -29,6 +29,7 @@ const SAVE_GAP: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(3);
 /// After more changes than this, it is quicker to fetch everything.
 const MOST_RECORDS: u64 = 500;
+const MOST_ROWS: usize = 10_000;
 /// Each is a revision, and the history keeps those for ever.
 const NMI_CHANGES_IN_AN_HOUR: u32 = 5;
 
@@ -43,6 +44,8 @@ pub struct Registrar {
     own: BTreeSet<u64>,
     enrolled: HashMap<Lfdi, Enrolled>,
     has_timed_rows: bool,
+    /// The facts may have gone back to a backup's since they were last fetched.
+    may_be_restored: bool,
     registration: Registration,
     /// In this hour, which began then.
     nmi_changes: (HashMap<Lfdi, u32>, Instant),
@@ -73,6 +76,7 @@ impl Registrar {
             own: BTreeSet::new(),
             enrolled: HashMap::new(),
             has_timed_rows: false,
+            may_be_restored: false,
             registration,
             nmi_changes: (HashMap::new(), Instant::now()),
             has_a_predecessor: false,
@@ -139,7 +143,7 @@ impl Registrar {
         let last = history.records.last().map_or(0, |record| record.revision);
         history.records.retain(|record| record.revision > self.revision);
         if history.records.first().map_or(last, |first| first.previous) != self.revision {
-            self.stale = Stale::ALL;
+            (self.stale, self.may_be_restored) = (Stale::ALL, true);
         }
         history.records.iter().for_each(|record| self.note(record));
         self.own.retain(|&revision| revision > last);
@@ -166,7 +170,7 @@ impl Registrar {
             Ok(Change::Deploy { grid: Some(_), .. } | Change::PatchGrid { .. } | Change::Rollback { .. }) => {
                 self.stale.model = true;
             }
-            Ok(Change::Restore { .. }) => self.stale = Stale::ALL,
+            Ok(Change::Restore { .. }) => (self.stale, self.may_be_restored) = (Stale::ALL, true),
             Ok(_) => {}
             // The keepers did it by themselves, as they end a row that was put for a while.
             Err(_) => self.stale.facts |= self.has_timed_rows,
@@ -197,8 +201,32 @@ impl Registrar {
                 its.registered = Some((whole(row, "unix_s").unwrap_or(0), category.unwrap_or(0)));
             }
         }
+        if self.may_be_restored {
+            self.save_again(&mut enrolled)?;
+            self.may_be_restored = false;
+        }
         let old = std::mem::replace(&mut self.enrolled, enrolled);
         self.enter(|device| old.get(&device) != self.enrolled.get(&device));
+        Ok(())
+    }
+
+    /// Whatever has been answered, and the keepers no longer have. A client registers only once.
+    fn save_again(&mut self, saved: &mut HashMap<Lfdi, Enrolled>) -> Result<()> {
+        let (mut registered, mut nmi) = (Vec::new(), Vec::new());
+        for (&device, answered) in &self.enrolled {
+            let its = saved.entry(device).or_default();
+            if its.registered.is_none() && answered.registered.is_some() {
+                its.registered = answered.registered;
+                registered.push((device, answered.clone()));
+            }
+            if its.nmi.is_none() && answered.nmi.is_some() {
+                its.nmi.clone_from(&answered.nmi);
+                nmi.push((device, answered.clone()));
+            }
+        }
+        for (fact, lost) in [(REGISTERED, registered), (NMI, nmi)] {
+            lost.chunks(MOST_ROWS).try_for_each(|rows| self.save(put(fact, &rows.iter().cloned().collect())))?;
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use poletop_edge::{Watchdog, gateway};
@@ -20,7 +20,7 @@ use crate::pool::{Pool, gateway_files};
 use crate::registrar::Registrar;
 use crate::seat::Seat;
 use crate::shared::{Reception, Shared};
-use crate::tenure::HANDOVER;
+use crate::succession::Succession;
 
 const CHORES_PERIOD: Duration = Duration::from_secs(1);
 /// A leap second is less.
@@ -95,6 +95,7 @@ impl Service {
         let listener: TcpListener = clients.block_on(async { socket.listen(BACKLOG) })?;
         let shared = Arc::new(Shared::new(config.clone()));
         shared.configure(config.clone())?;
+        let data = config.data.clone();
         let mut pool = Pool::new(shared.clone(), config, (cores / 2).clamp(1, 4))?;
 
         let (registrar, requests) = mpsc::sync_channel(MOST_WAITING_ENROLMENTS);
@@ -107,19 +108,20 @@ impl Service {
         })?;
 
         let (watchdog, mut mistake) = (Watchdog::start()?, None);
-        let (mut opening, mut opens) = (Some((listener, identity, registrar, announce)), None);
+        let (mut opening, mut succession) = (Some((listener, identity, registrar, announce)), None::<Succession>);
         let outcome = loop {
-            match events.recv_timeout(CHORES_PERIOD) {
+            let is_waiting = succession.is_some() && opening.is_some();
+            match events.recv_timeout(if is_waiting { CHORES_PERIOD / 5 } else { CHORES_PERIOD }) {
                 Ok(Event::Ended(outcome)) => break outcome,
                 Ok(Event::Seated { has_a_predecessor }) => {
                     pool.follow_the_folder();
-                    opens = Some(Instant::now() + if has_a_predecessor { HANDOVER } else { Duration::ZERO });
+                    succession = Some(Succession::new(&data, has_a_predecessor));
                 }
-                Err(_) if opens.is_some() => pool.follow_the_folder(),
+                Err(_) if succession.is_some() => pool.follow_the_folder(),
                 Err(_) => {}
             }
             if let Some((listener, identity, registrar, announce)) =
-                opening.take_if(|_| opens.is_some_and(|at| at <= Instant::now()))
+                opening.take_if(|_| succession.as_mut().is_some_and(|it| it.is_over(&shared.tenure, pool.len())))
             {
                 announce(listener.local_addr()?);
                 let spare = most_files.saturating_sub(OTHER_FILES + 2 * FILES_FOR_A_GATEWAY * pool.len());

@@ -1,36 +1,74 @@
-//! Whether this process is still the cluster's server.
+//! Whether this process is the cluster's only server.
 //!
 //! A new server takes the [seat](crate::seat) at the keepers, and then each gateway's sessions, since a host has only one for each
-//! name. So the old one is still the server while the leader says so, or while a host answers it that has not refused its session
-//! since the leader did. Control then goes on with every keeper down, and a server that is paused or cut off serves nothing.
+//! name. So the old one is still the server while the leader says so, or while a quarter of the hosts answer it and have not refused
+//! its sessions since the leader did. The new one waits for over three quarters, so they cannot both have enough. Control then goes
+//! on with every keeper down, and a server that is paused or cut off serves nothing.
 
+use std::collections::HashMap;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use poletop_gateway::{Gateway, Instant};
+use poletop_plan::NodeId;
+
+use crate::shared::locked;
 
 /// For how long either answer counts, from when it was asked for.
 const TERM: Duration = Duration::from_secs(4);
 /// How long a new server waits for that to have ended at the old one.
 pub const HANDOVER: Duration = Duration::from_secs(5);
+/// So far into that, each gateway asks for whatever news its hosts may have given to the old server.
+const LAST_WORD: Duration = Duration::from_millis(3_500);
 /// The leader is asked each second. When its word is this old, the hosts are asked too.
 const OVERDUE: Duration = Duration::from_millis(1_500);
+/// One host in so many will do for a server that has no leader. Then the last of three controllers is enough.
+const ONE_IN: usize = 4;
 
 pub struct Tenure {
     leader: AtomicI64,
     hosts: AtomicI64,
+    /// No earlier server can still be serving a [`HANDOVER`] after this.
+    alone_since: OnceLock<Instant>,
+    /// By gateway.
+    sessions: Mutex<HashMap<Arc<str>, Vec<Session>>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Session {
+    /// `None` stands for the hosts of a gateway that has yet to learn who they are.
+    host: Option<NodeId>,
+    is_taken: bool,
+    vouched: Instant,
 }
 
 /// One gateway's part in it.
-#[derive(Default)]
 pub struct Canvass {
+    gateway: Arc<str>,
     pinged: Option<Instant>,
+    told: Option<Vec<Session>>,
+    has_checked_in: bool,
+}
+
+/// Of the hosts of all gateways.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Count {
+    pub taken: usize,
+    pub all: usize,
+}
+
+impl Count {
+    pub fn leaves_too_few(self) -> bool {
+        self.all - self.taken < self.all.div_ceil(ONE_IN).max(1)
+    }
 }
 
 impl Tenure {
     pub fn new() -> Tenure {
-        Tenure { leader: Instant::LONG_AGO.0.into(), hosts: Instant::LONG_AGO.0.into() }
+        let [leader, hosts] = [Instant::LONG_AGO.0; 2].map(AtomicI64::new);
+        Tenure { leader, hosts, alone_since: OnceLock::new(), sessions: Mutex::default() }
     }
 
     pub fn note_leaders_word(&self, asked: Instant) {
@@ -47,23 +85,110 @@ impl Tenure {
 
     /// Such a gateway must keep quiet, or it would take its sessions back from a successor.
     pub fn may_be_ousted(&self, gateway: &Gateway, now: Instant) -> bool {
-        !self.is_held(now) && gateway.hosts_heard().any(|[_, refused]| refused > Some(self.leaders_word()))
+        !self.is_held(now) && gateway.hosts_heard().any(|(_, [_, refused])| refused > Some(self.leaders_word()))
+    }
+
+    pub fn note_that_it_is_alone(&self, now: Instant) {
+        self.alone_since.get_or_init(|| now);
+    }
+
+    pub fn forget(&self, gateway: &str) {
+        locked(&self.sessions).remove(gateway);
+    }
+
+    /// The hosts that have taken every session of this process's. `None` until so many gateways have spoken.
+    pub fn count(&self, gateways: usize) -> Option<Count> {
+        let sessions = locked(&self.sessions);
+        let hosts = by_host(&sessions);
+        let count = Count { taken: hosts.iter().filter(|it| it.is_taken).count(), all: hosts.len() };
+        (sessions.len() >= gateways).then_some(count)
+    }
+
+    fn note_sessions(&self, gateway: &Arc<str>, its: Vec<Session>) {
+        let mut sessions = locked(&self.sessions);
+        let has_vouched = its.iter().any(|it| it.vouched > Instant(self.hosts.load(Relaxed)));
+        sessions.insert(gateway.clone(), its);
+        if has_vouched {
+            let mut hosts = by_host(&sessions);
+            let last_needed = hosts.len().div_ceil(ONE_IN) - 1;
+            let (_, last, _) = hosts.select_nth_unstable_by_key(last_needed, |it| std::cmp::Reverse(it.vouched));
+            self.hosts.fetch_max(last.vouched.0, Relaxed);
+        }
     }
 }
 
+/// A host vouches if any of its sessions does, and is taken if all are.
+fn by_host(sessions: &HashMap<Arc<str>, Vec<Session>>) -> Vec<Session> {
+    let mut hosts = HashMap::new();
+    for (gateway, session) in sessions.iter().flat_map(|(gateway, its)| its.iter().map(move |it| (gateway, *it))) {
+        let host = hosts.entry(session.host.ok_or(gateway)).or_insert(session);
+        (host.is_taken, host.vouched) = (host.is_taken && session.is_taken, host.vouched.max(session.vouched));
+    }
+    hosts.into_values().collect()
+}
+
 impl Canvass {
+    pub fn new(gateway: Arc<str>) -> Canvass {
+        Canvass { gateway, pinged: None, told: None, has_checked_in: false }
+    }
+
     /// Call it each second, after reading all that has arrived.
-    pub fn ask(&mut self, tenure: &Tenure, gateway: &mut Gateway, now: Instant) {
-        if now - tenure.leaders_word() >= OVERDUE {
+    pub fn ask(&mut self, tenure: &Tenure, gateway: &mut Gateway, has_devices: bool, now: Instant) {
+        let is_needed = now - tenure.leaders_word() >= OVERDUE || tenure.alone_since.get().is_none();
+        if !self.has_checked_in && tenure.alone_since.get().is_some_and(|&since| now - since >= LAST_WORD) {
+            gateway.check_in_afresh(now);
+            self.has_checked_in = true;
+        }
+        self.tell(tenure, gateway, has_devices);
+        self.pinged = is_needed.then_some(now);
+        if is_needed {
             gateway.ping_hosts(now);
-            self.pinged = Some(now);
         }
     }
 
-    pub fn listen(&mut self, tenure: &Tenure, gateway: &Gateway) {
-        let vouches = |[heard, refused]: [_; 2], pinged| heard > Some(pinged) && refused < Some(tenure.leaders_word());
-        if let Some(pinged) = self.pinged.take_if(|&mut pinged| gateway.hosts_heard().any(|it| vouches(it, pinged))) {
-            tenure.hosts.fetch_max(pinged.0, Relaxed);
+    pub fn listen(&mut self, tenure: &Tenure, gateway: &Gateway, has_devices: bool) {
+        if self.pinged.is_some() {
+            self.tell(tenure, gateway, has_devices);
+        }
+    }
+
+    fn tell(&mut self, tenure: &Tenure, gateway: &Gateway, has_devices: bool) {
+        let unknown = Session { host: None, is_taken: false, vouched: Instant::LONG_AGO };
+        let session = |(host, [heard, refused]): (NodeId, [Option<Instant>; 2])| {
+            let last = self.told.iter().flatten().find(|it| it.host == Some(host)).unwrap_or(&unknown);
+            let vouched = self.pinged.filter(|&pinged| heard > Some(pinged) && refused < Some(tenure.leaders_word()));
+            Session { host: Some(host), is_taken: heard.is_some(), vouched: vouched.unwrap_or(last.vouched) }
+        };
+        let mut sessions = Vec::from_iter(gateway.hosts_heard().map(session));
+        if sessions.is_empty() && has_devices && gateway.assignment().is_none() {
+            sessions.push(unknown);
+        }
+        if self.told.as_ref() != Some(&sessions) {
+            tenure.note_sessions(&self.gateway, sessions.clone());
+            self.told = Some(sessions);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_the_hosts_are_split_exactly_one_server_has_enough() {
+        for (all, kept) in (1..20).flat_map(|all| (0..=all).map(move |kept| (all, kept))) {
+            let [old, new] = [(); 2].map(|()| Tenure::new());
+            for nth in 0..all {
+                let (host, gateway) = (Some(NodeId(nth)), nth.to_string().into());
+                let vouched = Instant::LONG_AGO;
+                old.note_sessions(&gateway, vec![Session { host, is_taken: true, vouched }]);
+                new.note_sessions(&gateway, vec![Session { host, is_taken: nth >= kept, vouched }]);
+            }
+            for nth in 0..kept {
+                let session = Session { host: Some(NodeId(nth)), is_taken: true, vouched: Instant(0) };
+                old.note_sessions(&nth.to_string().into(), vec![session]);
+            }
+            assert_ne!(old.is_held(Instant(0)), new.count(0).unwrap().leaves_too_few(), "{kept} of {all}");
         }
     }
 }

@@ -55,9 +55,15 @@ impl Gateway {
         self.hosts.ids().for_each(|host| self.out.links.send(host, Message::Ping));
     }
 
+    /// A host tells a gateway of a new assignment only until it is acknowledged, which another start of the gateway may have done.
+    pub fn check_in_afresh(&mut self, now: Instant) {
+        self.set_time(now);
+        Vec::from_iter(self.hosts.ids()).into_iter().for_each(|host| self.hosts.handle_connected(host));
+    }
+
     /// For each host: when it was last heard, and when it last refused the gateway's session.
-    pub fn hosts_heard(&self) -> impl Iterator<Item = [Option<Instant>; 2]> {
-        self.hosts.ids().map(|host| [self.out.links.heard(host), self.out.links.refused(host)])
+    pub fn hosts_heard(&self) -> impl Iterator<Item = (poletop_plan::NodeId, [Option<Instant>; 2])> {
+        self.hosts.ids().map(|host| (host, [self.out.links.heard(host), self.out.links.refused(host)]))
     }
 
     /// While the host that serves is on this board, pings one on another each [`RETRY`], or all if that does not reply.

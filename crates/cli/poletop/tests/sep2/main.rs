@@ -185,6 +185,45 @@ fn control_goes_on_with_every_keeper_dead_and_a_server_that_is_cut_off_serves_no
 }
 
 #[test]
+fn a_new_server_waits_while_the_old_one_may_have_the_hosts_unless_it_is_told_that_that_is_off() {
+    let (poles, home) = (["p1", "p2"], Home::new());
+    let mut rig = Rig::start(&poles, &format!("id,sep2,poll_s,clock_error_s\nh1,{},2,0", home.lfdi), 8);
+    let home = home.at(rig.serve("sep2").unwrap());
+    home.register();
+    home.wait_for(5_000);
+
+    rig.kill("sep2");
+    poles.into_iter().for_each(|pole| rig.kill(pole));
+    let [log, mark] = ["spare.log", "cluster/spare/data/only-server"].map(|name| rig.path(name));
+    let operator = std::thread::spawn(move || {
+        eventually(|| std::fs::read_to_string(&log).ok().filter(|log| log.contains("it serves nothing yet")));
+        std::fs::write(mark, "").unwrap();
+    });
+    let moved = home.at(rig.serve("spare").unwrap());
+    operator.join().unwrap();
+    eventually(|| moved.get("/dcap"));
+}
+
+#[test]
+fn a_registration_that_a_restore_has_undone_is_saved_again_by_the_server_or_at_the_clients_next_poll() {
+    let home = Home::new();
+    let mut rig = Rig::start(&[], &format!("id,sep2\nh1,{}", home.lfdi), 300);
+    rig.run("backup before");
+    let home = home.at(rig.serve("sep2").unwrap());
+    home.register();
+    let is_saved = |rig: &Rig| rig.says("facts sep2_registered").contains(&home.lfdi.to_string());
+    rig.run("restore before --yes");
+    eventually(|| is_saved(&rig).then_some(()));
+
+    rig.kill("sep2");
+    rig.run("restore before --yes");
+    let home = home.at(rig.serve("sep2").unwrap());
+    assert!(!is_saved(&rig));
+    home.wait_for(5_000);
+    assert!(is_saved(&rig));
+}
+
+#[test]
 fn an_aggregator_has_the_devices_that_the_grid_model_gives_it() {
     let [one, other] = [(); 2].map(|()| Home::new());
     let [h1, h2] = [1, 2].map(|byte| Lfdi([byte; 20]));
@@ -207,7 +246,7 @@ fn an_aggregator_has_the_devices_that_the_grid_model_gives_it() {
     eventually(|| of(&other, h1).get("derp/1/derc?l=9").filter(|list| list.all("rampTms").contains(&"250".into())));
     assert!(of(&one, h1).ask("GET", "/dcap", "").is_err());
     rig.run(&format!("delete sep2_registered lfdi={h2}"));
-    eventually(|| of(&other, h2).controls().is_none().then_some(()));
+    eventually(|| of(&other, h2).get("fsa").is_none().then_some(()));
 }
 
 #[test]

@@ -461,3 +461,23 @@ fn what_goes_into_a_battery_is_not_lost() {
     assert_eq!(lost_wh(2.0, 5.0, 6.0), [0.0, 0.0], "it charges from the sun, and nothing holds it back");
     assert_eq!(lost_wh(-0.06, 3.0, 0.0), [50.0, 1.0], "it is stopped, and draws a little for itself");
 }
+
+#[test]
+fn what_an_export_limit_withholds_is_put_down_to_whoever_set_that() {
+    use poletop_protocol::history::{Cause, CauseSummary};
+    // It makes 3 kW of a possible 5.
+    let exporting = |page: &mut Page, period: &mut Period| {
+        page.outputs.push((page.outputs[0].0.clone(), "export_limit".into()));
+        period.outputs.push(period.outputs[0].clone());
+        for (output, (kw, cause)) in (0..).zip([(9.0, "main"), (3.0, "envelope")]) {
+            let (kw, summary) = (Number::from_f64(kw), &mut period.outputs[output as usize]);
+            (summary.output, summary.values, summary.last.0) = (output, Spread { least: kw, mean: kw, most: kw }, kw);
+            let cause = Cause::Rules(cause.parse().unwrap());
+            period.causes.push(CauseSummary { cause, outputs: vec![(output, true)], readings: Vec::new() });
+        }
+    };
+    let causes =
+        Vec::from_iter(total(exporting).causes.0.into_iter().map(|(cause, kwh)| (cause, (60.0 * kwh).round())));
+    assert_eq!(causes, [("program:envelope".to_owned(), 2.0)]);
+    assert_eq!(account([vec![minute_of("f1b1", exporting)]]).summary, "The rules had export_limit of f1i0 at 3.");
+}

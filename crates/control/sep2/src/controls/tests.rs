@@ -321,3 +321,60 @@ fn an_older_version_and_an_unsound_schedule_are_refused() {
         assert!(server.set_schedule(schedule).is_err());
     }
 }
+
+/// The first output is leased at 5,000 and falls to 3,000, and the second at 4,000 and 2,000. The client polls only once.
+#[test]
+fn a_tighter_period_begins_on_time_under_a_lease_and_outlasts_it() {
+    let habits =
+        Habits { clock_ahead_s: 0, heeds_superseded: true, takes_absence_for_cancelling: true, responds: true };
+    let scheduled = |from| {
+        let (mut server, mut client) = (Controls::default(), Client::new(habits));
+        for (output, value) in OUTPUTS.into_iter().zip([5000, 4000]) {
+            let lease = Some(Lease { value, expires: BEGIN + 135 });
+            server.write(output, Setpoint { version: 1, failsafe: value - 2000, lease }).unwrap();
+        }
+        let values = OUTPUTS.into_iter().zip([1000, 2000]).collect();
+        server.set_schedule(vec![Period { start: BEGIN + from, end: BEGIN + 900, stagger_s: 0, values }]).unwrap();
+        server.poll(BEGIN, &terms(60, 5, 3));
+        client.read(&mut server, BEGIN, &mut fastrand::Rng::with_seed(0));
+        [29, 30, 129, 130, 899, 900].map(|after| OUTPUTS.map(|output| client.values(BEGIN + after)[&output]))
+    };
+    let (leased, both, row, default) = ([5000, 4000], [1000, 4000], [1000, 2000], [3000, 2000]);
+    assert_eq!(scheduled(30), [leased, both, both, row, row, default]);
+    assert_eq!(scheduled(-30), [leased, leased, leased, row, row, default]);
+}
+
+proptest! {
+    /// Both outputs fall to 3,000, and are leased at 5,000 and their version. The rows give the first 1,000.
+    #[test]
+    fn a_lease_that_rows_cut_into_still_ends_in_time_and_a_row_holds_until_the_next_poll((terms, habits, seed) in cases()) {
+        let rng = &mut fastrand::Rng::with_seed(seed);
+        let (mut server, mut client) = (Controls::default(), Client::new(Habits { clock_ahead_s: 0, ..habits }));
+        let rows = Vec::from_iter((0..10).map(|nth| {
+            let start = BEGIN + 60 * nth + rng.i64(0..20);
+            Period { start, end: start + rng.i64(1..=40), stagger_s: 0, values: OUTPUTS.into_iter().zip([1000, 3000]).collect() }
+        }));
+        server.set_schedule(rows.clone()).unwrap();
+        let (mut ends, mut polled) = (vec![BEGIN], BEGIN);
+        for now in BEGIN..BEGIN + 600 {
+            if (now / 150) % 2 == 0 {
+                ends.extend((rng.u32(..30) == 0).then_some(0));
+                *ends.last_mut().unwrap() = now + i64::from(terms.lease_s);
+                let lease = Some(Lease { value: 4999 + ends.len() as u32, expires: ends[ends.len() - 1] });
+                OUTPUTS.iter().for_each(|it| server.write(*it, Setpoint { version: ends.len() as u64, failsafe: 3000, lease }).unwrap());
+            }
+            if now == BEGIN || (now / 100) % 3 != 1 && rng.u32(..terms.poll_s) == 0 {
+                server.poll(now, &terms);
+                client.read(&mut server, now, rng);
+                polled = now;
+            }
+            let values = client.values(now);
+            for nth in values.values().filter_map(|value| value.checked_sub(5000)) {
+                prop_assert!(now < ends[nth as usize], "{values:?} at {now}");
+            }
+            let row = rows.iter().find(|row| (row.start..row.end).contains(&now));
+            let is_free = row.is_none() || row.is_some_and(|row| row.start <= polled) && values[&OUTPUTS[0]] >= 5000;
+            prop_assert_eq!(values[&OUTPUTS[0]] != 1000, is_free, "{:?} at {}", values, now);
+        }
+    }
+}

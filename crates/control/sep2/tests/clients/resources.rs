@@ -98,8 +98,15 @@ fn readings_are_reported_with_their_kind_scale_and_time() {
     let post = sound_body(lfdi, "/mup/01");
     assert_eq!(client.ask("POST", &point, &post).status, 201);
     let kind = ReadingKind { unit: 29, qualifier: 2, phase: 0, flow: 0, accumulation: 0 };
-    let volts =
-        Reading { role_flags: 3, kind, value: number("240.1"), start: Some(5), seconds: 300, quality_flags: Some(1) };
+    let volts = Reading {
+        role_flags: 3,
+        kind,
+        value: number("240.1"),
+        start: Some(5),
+        seconds: 300,
+        quality_flags: Some(1),
+        declared_phases: 0,
+    };
     assert_eq!(Vec::from_iter(rig.reports.try_iter()), [(lfdi, Report::Readings(vec![volts]))]);
 
     let undeclared = post.replace("<mRID>02", "<mRID>03");
@@ -108,6 +115,28 @@ fn readings_are_reported_with_their_kind_scale_and_time() {
         assert_eq!(client.ask("POST", &point, &unsound).status, 400);
     }
     assert!(rig.reports.try_recv().is_err());
+}
+
+#[test]
+fn a_reading_says_which_phases_are_declared_and_one_of_a_set_is_dated_by_its_number() {
+    let rig = Rig::new();
+    let (mut client, lfdi) = rig.inverter();
+    let point = client.ask("POST", "/mup", &sound_body(lfdi, "/mup")).location.unwrap();
+    let meter = |phase, set| {
+        let kind = format!("<intervalLength>10</intervalLength><phase>{phase}</phase><uom>38</uom>");
+        format!(
+            "<MirrorMeterReading {NS}><mRID>{phase:04}</mRID>{set}<ReadingType>{kind}</ReadingType></MirrorMeterReading>"
+        )
+    };
+    let readings = [2, 0, 1].map(|nth| format!("<Reading><value>{nth}</value><localID>0{nth}</localID></Reading>"));
+    let period = "<timePeriod><duration>30</duration><start>100</start></timePeriod>";
+    let set = format!("<MirrorReadingSet><mRID>09</mRID>{period}{}</MirrorReadingSet>", readings.concat());
+    for body in [meter(65, ""), meter(128, &set)] {
+        assert_eq!(client.ask("POST", &point, &body).status, 201);
+    }
+    let Some((_, Report::Readings(readings))) = rig.reports.try_iter().last() else { panic!() };
+    let told = Vec::from_iter(readings.iter().map(|it| (it.value, it.start.unwrap(), it.seconds, it.declared_phases)));
+    assert_eq!(told, [("0", 100), ("1", 110), ("2", 120)].map(|(value, start)| (number(value), start, 10, 128 | 64)));
 }
 
 #[test]

@@ -26,6 +26,8 @@ use crate::tenure::Canvass;
 
 /// A device that has just been listed may be in an assignment that is on its way.
 const DELIVERY: Duration = Duration::from_secs(5);
+/// A gateway keeps 1,024 readings that no program reads, and a device has eleven.
+const MOST_WITH_EVERY_INPUT: usize = 80;
 
 pub struct Rooftops {
     shared: Arc<Shared>,
@@ -106,9 +108,9 @@ impl Rooftops {
     pub fn new(shared: Arc<Shared>, name: Arc<str>, waker: Arc<Waker>, memory: Memory) -> Rooftops {
         Rooftops {
             shared,
+            canvass: Canvass::new(name.clone()),
             name,
             inbox: Arc::new(Inbox { reports: Mutex::default(), waker }),
-            canvass: Canvass::default(),
             directory: Arc::default(),
             devices: BTreeMap::new(),
             changed: BTreeSet::new(),
@@ -130,7 +132,7 @@ impl Rooftops {
 
     /// Clients see all the writes of one turn at once.
     pub fn finish_the_turn(&mut self, gateway: &mut Gateway) {
-        self.canvass.listen(&self.shared.tenure, gateway);
+        self.canvass.listen(&self.shared.tenure, gateway, !self.devices.is_empty());
         self.follow_the_assignment(gateway);
         if !self.changed.is_empty() {
             self.publish(gateway);
@@ -171,7 +173,8 @@ impl Rooftops {
     fn follow_the_assignment(&mut self, gateway: &mut Gateway) {
         if let Some(assignment) = gateway.assignment().filter(|it| Some(it.revision) != self.work.revision) {
             self.work = Work::of(assignment);
-            self.devices.values_mut().for_each(|it| it.offer_samples(&self.work.inputs, gateway));
+            let has_room = self.devices.len() <= MOST_WITH_EVERY_INPUT;
+            self.devices.values_mut().for_each(|it| it.offer_samples(&self.work.inputs, has_room, gateway));
         }
     }
 
@@ -237,10 +240,11 @@ impl Driver for Rooftops {
         self.follow_the_directory(self.shared.directory(), gateway);
         self.follow_the_assignment(gateway);
         let moment = Moment::now(self.shared.server.clock());
+        let has_room = self.devices.len() <= MOST_WITH_EVERY_INPUT;
         for (device, report) in reports {
             if let Some(rooftop) = self.directory.by_lfdi.get(&device).and_then(|it| self.devices.get_mut(&it.name)) {
                 rooftop.hear(report, moment);
-                rooftop.offer_samples(&self.work.inputs, gateway);
+                rooftop.offer_samples(&self.work.inputs, has_room, gateway);
             }
         }
     }
@@ -261,7 +265,8 @@ impl Driver for Rooftops {
     }
 
     fn do_chores(&mut self, gateway: &mut Gateway) {
-        self.canvass.ask(&self.shared.tenure, gateway, now());
+        self.follow_the_directory(self.shared.directory(), gateway);
+        self.canvass.ask(&self.shared.tenure, gateway, !self.devices.is_empty(), now());
         self.renew_leases(gateway);
         let (moment, ahead_s) = (Moment::now(self.shared.server.clock()), locked(&self.shared.config).ahead_s);
         self.memory.save_if_due(moment.instant, || self.devices.values().filter_map(Rooftop::to_store).collect());

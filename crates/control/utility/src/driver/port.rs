@@ -10,7 +10,7 @@ use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::overrides::Allowed;
-use poletop_plan::vocabulary::LIMIT;
+use poletop_plan::vocabulary::{EXPORT_LIMIT, LIMIT};
 use poletop_sep2::{Lease, Output, Setpoint, Time, Values};
 
 use super::Moment;
@@ -18,13 +18,14 @@ use super::telemetry::{Flow, Telemetry};
 
 const OUTPUTS: [(&str, Output); 6] = [
     (LIMIT, Output::GenerationLimit),
-    ("export_limit", Output::ExportLimit),
+    (EXPORT_LIMIT, Output::ExportLimit),
     ("import_limit", Output::ImportLimit),
     ("load_limit", Output::LoadLimit),
     ("energize", Output::Energize),
     ("connect", Output::Connect),
 ];
 const UNKNOWN_OUTPUT: &str = "IEEE 2030.5 has only limit, export_limit, import_limit, load_limit, energize and connect";
+const OUT_OF_RANGE: &str = "a limit below 0 is sent as 0, and a switch above 0 as 1";
 
 /// The statuses of a response.
 const STARTED: u8 = 2;
@@ -198,6 +199,12 @@ impl Port {
         self.meaning(value).is_some_and(|value| self.allowed.includes(value))
     }
 
+    fn is_out_of_range(&self) -> bool {
+        self.output.zip(self.write.as_ref()).is_some_and(|(output, (write, _))| {
+            write.value < Number::ZERO || is_a_switch(output) && ![Number::ZERO, Number::ONE].contains(&write.value)
+        })
+    }
+
     /// The most that may flow under this value. A switch that is on allows anything.
     fn most_kw(&self, value: Number) -> Option<Number> {
         if self.output.is_some_and(is_a_switch) { (value <= Number::ZERO).then_some(Number::ZERO) } else { Some(value) }
@@ -252,6 +259,7 @@ impl Port {
         let condition = match (contact, self.response) {
             _ if self.output.is_none() => Condition::Unsupported(UNKNOWN_OUTPUT),
             (Contact::Lost(why), _) => Condition::Unreachable(why),
+            _ if self.is_out_of_range() => Condition::Unsupported(OUT_OF_RANGE),
             (_, Some(Response::Refused)) => Condition::Unsupported("it has rejected its control, or opted out"),
             _ if self.measured.is_some_and(|flow| self.witness.has_long_exceeded(flow.when())) => Condition::Exceeded,
             _ => Condition::Written,

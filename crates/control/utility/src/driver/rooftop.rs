@@ -131,14 +131,14 @@ impl Rooftop {
         }
     }
 
-    /// The history takes each device's power and voltage. The rest would only crowd those out, unless a program reads them.
-    pub fn offer_samples(&mut self, read: &Inputs, gateway: &mut Gateway) {
+    /// The history takes each device's power and voltage. In a large gateway the rest would crowd those out, unless a program reads them.
+    pub fn offer_samples(&mut self, read: &Inputs, has_room_for_all: bool, gateway: &mut Gateway) {
         let Some(row) = self.listed.as_ref().map(|it| &it.row) else { return };
         // An average is a whole period old when it comes, and the next may be half a period late.
         let oldest = Duration::from_secs((row.post_s * 5 / 2 + 2 * row.clock_error_s + 1).into());
         for sample in self.telemetry.samples.iter_mut().filter(|it| !it.is_offered) {
             let name = (self.name.clone(), sample.input.name.clone());
-            if ([POWER, VOLTAGE].contains(&&*name.1) || read.contains(&name))
+            if (has_room_for_all || [POWER, VOLTAGE].contains(&&*name.1) || read.contains(&name))
                 && let Some(sensor) = gateway.slow_sensor(&name, &sample.input.columns, oldest)
             {
                 gateway.handle_sample_within(sensor, sample.taken..=sample.arrived, &sample.values);

@@ -42,9 +42,6 @@ const UNQUALIFIED_AVERAGE_OR_NORMAL: [u8; 3] = [0, 2, 12];
 const MAXIMUM: u8 = 8;
 const REVERSE: u8 = 19;
 const ALL_PHASES: [u8; 3] = [0, 224, 225];
-/// Each phase has another code with this bit set, which says that it is measured to neutral.
-const TO_NEUTRAL: u8 = 1;
-const SINGLE_PHASES: [u8; 3] = [128, 64, 32];
 /// A bit of a point's role, and one of a reading's quality.
 const WHOLE_SITE: u16 = 2;
 const QUESTIONABLE: u16 = 0x10;
@@ -84,6 +81,9 @@ struct Measured {
     meter: Meter,
     value: f64,
     start: Time,
+    declared_phases: u8,
+    /// The other direction has a register of its own, which was posted for about the same time.
+    is_paired: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -107,15 +107,18 @@ pub struct Flow {
 impl Meter {
     /// `None` for a reading that no input is made of.
     fn of(reading: &Reading) -> Option<Meter> {
-        let (kind, phase) = (reading.kind, reading.kind.phase & !TO_NEUTRAL);
+        let kind = reading.kind;
         let is_a_maximum = kind.qualifier == MAXIMUM;
         let is_of_use = [VOLTS, HERTZ, WATTS, VARS].contains(&kind.unit)
             && (is_a_maximum || UNQUALIFIED_AVERAGE_OR_NORMAL.contains(&kind.qualifier))
             && reading.quality_flags.unwrap_or(0) & QUESTIONABLE == 0;
-        let phase =
-            if ALL_PHASES.contains(&kind.phase) { 0 } else { *SINGLE_PHASES.iter().find(|it| **it == phase)? };
+        let phase = if ALL_PHASES.contains(&kind.phase) { 0 } else { kind.single_phase()? };
         let (is_of_the_site, is_reverse) = (reading.role_flags & WHOLE_SITE != 0, kind.flow == REVERSE);
         is_of_use.then_some(Meter { unit: kind.unit, is_of_the_site, phase, is_reverse, is_a_maximum })
+    }
+
+    fn is_beside(self, other: Meter) -> bool {
+        (self.unit, self.is_of_the_site) == (other.unit, other.is_of_the_site)
     }
 }
 
@@ -123,12 +126,25 @@ impl Telemetry {
     pub fn hear_readings(&mut self, readings: &[Reading], row: &Sep2Row, moment: Moment) {
         for (meter, reading) in readings.iter().filter_map(|reading| Some((Meter::of(reading)?, reading))) {
             let Some(start) = self.believe(reading.start, row, moment) else { continue };
-            let new = Measured { meter, value: reading.value.to_f64(), start };
+            let (value, declared_phases) = (reading.value.to_f64(), reading.declared_phases);
+            let mut new = Measured { meter, value, start, declared_phases, is_paired: false };
+            for other in self.measured.iter_mut().filter(|it| it.meter.is_beside(meter)) {
+                // The device may since have declared more, or deleted a point.
+                other.declared_phases = declared_phases;
+                let is_opposite = other.meter == Meter { is_reverse: !meter.is_reverse, ..meter };
+                if is_opposite && other.start.abs_diff(start) <= u64::from(row.post_s / 2) {
+                    (other.is_paired, new.is_paired) = (true, true);
+                }
+            }
             match self.measured.iter_mut().find(|it| it.meter == meter) {
                 Some(old) if old.start <= start => *old = new,
                 Some(_) => {}
                 None => self.measured.push(new),
             }
+        }
+        let is_missed = |it: &Measured| self.current(|meter| meter.is_beside(it.meter), row).is_empty();
+        if self.measured.iter().any(is_missed) {
+            self.trouble = self.trouble.or(Some("it does not post every phase that it has declared"));
         }
         self.add_up_flows(row, moment);
         let [volts, hertz] = [VOLTS, HERTZ].map(|unit| self.current(|meter| meter.unit == unit, row));
@@ -168,8 +184,6 @@ impl Telemetry {
             FormKind::Status => (
                 "readingTime",
                 &[
-                    ("storConnectStatus", "connected", |bits| bits % 2.0),
-                    ("genConnectStatus", "connected", |bits| bits % 2.0),
                     ("operationalModeStatus", "mode", |code| code),
                     ("alarmStatus", "faults", |bits| bits),
                     ("stateOfChargeStatus", "charge", |hundredths| hundredths / 10_000.0),
@@ -184,6 +198,10 @@ impl Telemetry {
         if let Some(watts) = number("statWAvail") {
             self.reserve = Some((watts.max(0.0) / 1_000.0, start));
             self.add_up_flows(row, moment);
+        }
+        let connections = ["genConnectStatus", "storConnectStatus"].into_iter().filter_map(number);
+        if let Some(either) = connections.map(|bits| bits % 2.0).reduce(f64::max) {
+            self.set("connected", &[either], start, row, moment);
         }
         for &(field, input, convert) in columns {
             if let Some(value) = number(field) {
@@ -218,14 +236,19 @@ impl Telemetry {
         start.filter(|_| self.trouble.is_none()).map(|start| start.max(0))
     }
 
-    /// The meters that are still posted. Maxima are used only by a device that gives nothing else.
+    /// The meters that are still posted. Maxima are used only by a device that gives nothing else, and phases only when none is missing.
     fn current(&self, is_wanted: impl Fn(Meter) -> bool, row: &Sep2Row) -> Vec<Measured> {
         let mut all = Vec::from_iter(self.measured.iter().copied().filter(|it| is_wanted(it.meter)));
         let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
         all.retain(|it| it.start >= oldest);
         let has_others = all.iter().any(|it| !it.meter.is_a_maximum);
         all.retain(|it| !(has_others && it.meter.is_a_maximum));
-        all
+        let is_whole = |it: &&Measured| {
+            let beside = all.iter().filter(|other| other.meter.is_beside(it.meter));
+            let missing = beside.fold(it.declared_phases, |missing, other| missing & !other.meter.phase);
+            missing == 0 || it.meter.phase == 0 || it.meter.unit == HERTZ
+        };
+        all.iter().filter(is_whole).copied().collect()
     }
 
     /// A repeat, or an older one, changes nothing.
@@ -279,8 +302,10 @@ fn newest(measured: &[Measured]) -> Option<Time> {
 fn total(measured: &[Measured]) -> Option<(f64, Time)> {
     let has_a_total = measured.iter().any(|it| it.meter.phase == 0);
     // A client may post only the direction in which power is flowing.
-    let is_replaced =
-        |it: &Measured| measured.iter().any(|other| other.meter.phase == it.meter.phase && other.start > it.start);
+    let replaces = |new: &Measured, old: &Measured| {
+        new.meter.phase == old.meter.phase && new.start > old.start && new.value != 0.0
+    };
+    let is_replaced = |it: &Measured| !it.is_paired && measured.iter().any(|other| replaces(other, it));
     let parts = measured.iter().filter(|it| (it.meter.phase == 0) == has_a_total && !is_replaced(it));
     let forward = parts.clone().map(|it| if it.meter.is_reverse { -it.value } else { it.value }).sum();
     Some((forward, parts.map(|it| it.start).min()?))

@@ -20,7 +20,7 @@ fn row(forward: &str) -> Sep2Row {
 fn reading(role_flags: u16, (unit, phase, flow): (u8, u8, u8), value: i64, age_s: i64) -> Reading {
     let kind = ReadingKind { unit, qualifier: 2, phase, flow, accumulation: 0 };
     let value = Number::from_integer(value).unwrap();
-    Reading { role_flags, kind, value, start: Some(NOW - age_s), seconds: 300, quality_flags: None }
+    Reading { role_flags, kind, value, start: Some(NOW - age_s), seconds: 300, quality_flags: None, declared_phases: 0 }
 }
 
 /// Each is posted by itself.
@@ -104,4 +104,42 @@ fn what_it_could_produce_is_its_power_and_the_reserve_of_about_that_time() {
         telemetry.hear_form(FormKind::Availability, &fields.into(), &row(""), MOMENT);
         assert_eq!(sample(&telemetry, POWER), Some((values, 305)));
     }
+}
+
+#[test]
+fn phases_count_only_while_each_that_has_been_declared_is_posted() {
+    let of = |unit, phase, value, age| Reading {
+        declared_phases: 128 | 64,
+        ..reading(METER, (unit, phase, REVERSE), value, age)
+    };
+    let mut posts = vec![of(WATTS, 128, 0, 900), of(VOLTS, 129, 200, 900)];
+    let half = hear("", &posts);
+    assert!(half.samples.is_empty() && half.trouble.is_some());
+    posts.extend([of(WATTS, 64, 4_000, 900), of(VOLTS, 65, 220, 900)]);
+    assert!(hear("", &posts).trouble.is_none());
+    posts.extend([of(WATTS, 128, 0, 0), of(VOLTS, 129, 200, 0)]);
+    let samples = [SITE, VOLTAGE].map(|input| sample(&hear("", &posts), input));
+    assert_eq!(samples, [Some((vec![4.0], 905)), Some((vec![1.1, 1.0], 905))]);
+}
+
+#[test]
+fn it_is_connected_if_its_generator_or_its_battery_is() {
+    for (generator, battery, on) in [(0, 7, 1.0), (7, 0, 1.0), (6, 0, 0.0)] {
+        let fields = [("readingTime", NOW), ("genConnectStatus", generator), ("storConnectStatus", battery)];
+        let fields = fields.map(|(name, value)| (name, Field::Number(Number::from_integer(value).unwrap())));
+        let mut telemetry = Telemetry::default();
+        telemetry.hear_form(FormKind::Status, &fields.into(), &row(""), MOMENT);
+        assert_eq!(sample(&telemetry, "connected"), Some((vec![on], 5)));
+    }
+}
+
+#[test]
+fn a_register_for_one_direction_says_nothing_of_the_other() {
+    let of = |flow, watts, age| reading(METER, (WATTS, 0, flow), watts, age);
+    let posts = [of(REVERSE, 4_000, 301), of(FORWARD, 500, 300), of(FORWARD, 1_000, 0)];
+    assert_eq!(
+        [2, 3].map(|count| sample(&hear("", &posts[..count]), SITE)),
+        [3.5, 3.0].map(|kw| Some((vec![kw], 306)))
+    );
+    assert_eq!(sample(&hear("", &[posts[0], of(FORWARD, 0, 0)]), SITE), Some((vec![4.0], 306)));
 }
