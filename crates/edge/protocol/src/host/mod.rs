@@ -262,6 +262,11 @@ impl Host {
     pub fn forget(&mut self, revoked: NodeId, now: Instant) {
         self.table.forget(revoked, now);
         self.table.start_a_new_route(now);
+        // No answer is given while a child is awaited. One that is gone for good must not be waited for until a beat that is far off.
+        if self.rhythm.timing.is_long() {
+            let awaited = self.places.iter_mut().zip(self.table.frames()).filter(|(_, held)| held.is_none());
+            awaited.for_each(|(place, _)| place.due = place.due.min(now));
+        }
         self.marking = Marking::NONE;
         self.choices = self.choices.take().map(|_| Choices::new(self.places.len()));
         (self.answer, self.twins_answer, self.parent_wants) = (None, None, Wants::unknown(self.lease()));

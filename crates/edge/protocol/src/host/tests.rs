@@ -189,6 +189,19 @@ fn a_mirrored_frame_goes_with_its_revoked_carrier_and_its_child_is_waited_for() 
 }
 
 #[test]
+fn a_revoked_gateway_is_soon_given_up_though_its_next_beat_is_far_off() {
+    let mut rig = Rig::under(Timing::promising_ms(60_000));
+    for (place, gateway) in GATEWAYS.into_iter().enumerate() {
+        let up = Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: (TICK * 200).into() };
+        let note = Note::new(PART, Header::Up(up), Some(rig.frame(1)));
+        rig.host.hear(place, rig.sender(gateway), note, &rig.out).unwrap();
+    }
+    rig.host.forget(GATEWAYS[1], rig.out.now);
+    rig.wait(TICK * 7);
+    assert_eq!(rig.missing(), Some(1));
+}
+
+#[test]
 fn no_mirror_is_taken_from_a_stranger_or_for_a_child_that_the_part_lacks() {
     let mut rig = Rig::new();
     assert!(rig.hear_from(GATEWAYS[0], 1, 6).is_err() && rig.hear_from(TWINS[0], 2, 6).is_err());
