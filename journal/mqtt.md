@@ -27,6 +27,9 @@ The driver turns a timestamp into a time on the socket's clock once, when the me
 - A count's size gives its unit, since the ranges of seconds and milliseconds since 1970 do not overlap for any date that could be fresh. A local time that comes twice is the earlier.
 - The machine's own clock is trusted as a gateway's is. One that is an hour slow would make an hour-old message new.
 
+**My first rule for quality was wrong,** as a tester (a model) who wrote none of the code showed. A front end that loses its source sends the bad quality with no value, or with the last value's time. I took the first for another input's message and the second for a repeat, so the old value stayed in force.
+Both now withdraw the reading, and only a newer time brings one back.
+
 ## The broker
 
 It subscribes at QoS 0 with a clean session. A session would bring a backlog that only delays the newest reading.
@@ -53,7 +56,7 @@ On a real cluster of two controllers and 40 gateways, with 10,000 meters under o
 
 ## What is not solved
 
-- A driver that restarts has forgotten which retained messages came from the future.
+- A driver that restarts has forgotten which retained messages came from the future. It also takes a retained reading, at its true age, that a later message had withdrawn without being retained. Both need a disk, which it does not have.
 - A meter whose retained message was long stale is listed as `TOO SLOW` for three times that age, though it has reported since.
 - The socket's clock begins at boot, so a reading from before then is dropped even if it is still fresh.
 - Nothing compares an input's name with the program's. A misspelt one shows only as a missing reading.

@@ -20,7 +20,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use poletop_edge::command::{configs_under, name_in};
+use poletop_edge::command::configs_under;
+use poletop_edge::gateway;
 use poletop_language::Grid;
 use serde::Deserialize;
 
@@ -60,8 +61,8 @@ impl Driver {
         let config: Config = toml::from_str(&std::fs::read_to_string(file)?)?;
         let (grid, place) = (Grid::load(&folder.join(&config.grid))?, folder.join(&config.gateways));
         let named = |file: PathBuf| {
-            let name = name_in(&file).with_context(|| format!("cannot read {}, or its credentials", file.display()));
-            Ok((name?, file))
+            let credentials = gateway::Config::read(&file)?.load_credentials(file.parent().unwrap_or(&place))?;
+            Ok((credentials.identity().name.clone(), file))
         };
         let files = configs_under(&place, 3).into_iter().map(named).collect::<Result<BTreeMap<_, _>>>()?;
         ensure!(!files.is_empty(), "there is no gateway.toml under {}", place.display());

@@ -166,10 +166,11 @@ impl Mapping {
         Ok(items.iter().map(move |item| Record { item, message }))
     }
 
-    /// Meters send different quantities on one topic, so a record with none of the columns is meant for another input.
+    /// Meters send different quantities on one topic, so a record with none of the columns is meant for another input. But a bad
+    /// quality often comes with no value.
     pub fn check_concerns(&self, record: Record<'_>) -> Result<(), Refusal> {
         let fields = || self.config.columns.values().map(|column| &column.field);
-        match fields().any(|field| field.find(record).is_some()) {
+        match fields().any(|field| field.find(record).is_some()) || self.qualities(record).any(|it| it == Some(false)) {
             true => Ok(()),
             false => Err(Refusal::Lacks(Vec::from_iter(fields().map(|field| &*field.name)).join("` or `"))),
         }
@@ -195,12 +196,16 @@ impl Mapping {
             .read(record, wanted, |value| number(value).map_or_else(|| written(value.as_str()?), since_1970))
     }
 
-    /// `None` is a column that has no value.
-    pub fn values(&self, record: Record<'_>, divisors: &[f64]) -> Result<Box<[Option<f64>]>, Refusal> {
+    /// For each field of `valid`, whether it is as it should be, if the record has it.
+    fn qualities(&self, record: Record<'_>) -> impl Iterator<Item = Option<bool>> {
         let is_as =
             |found: &Value, good: &Value| found == good || number(good).is_some_and(|it| number(found) == Some(it));
-        let is_valid =
-            self.config.valid.iter().all(|(field, good)| field.find(record).is_some_and(|it| is_as(it, good)));
+        self.config.valid.iter().map(move |(field, good)| Some(is_as(field.find(record)?, good)))
+    }
+
+    /// `None` is a column that has no value.
+    pub fn values(&self, record: Record<'_>, divisors: &[f64]) -> Result<Box<[Option<f64>]>, Refusal> {
+        let is_valid = self.qualities(record).all(|is_good| is_good == Some(true));
         let value = |(column, divisor): (&Column, &f64)| {
             if !is_valid || column.field.find(record).is_none_or(Value::is_null) {
                 return Ok(None);

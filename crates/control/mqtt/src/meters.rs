@@ -251,6 +251,14 @@ impl Sensor {
             self.futures.push_front(digest(stamp, &values));
             return Err(Refusal::Future(lead_of(stamp)));
         }
+        // A front end that loses its source sends the last value again, with its time and a bad quality.
+        let is_empty = |values: &[Option<f64>]| values.iter().all(Option::is_none);
+        if let Some(last) = self.newest.as_mut().filter(|last| stamp == last.stamp && !is_empty(&last.values))
+            && is_empty(&values)
+        {
+            last.values = values;
+            return Ok(());
+        }
         // If the last is now in the future, this machine's clock has been put back, and that one proves nothing.
         if self.newest.as_ref().is_some_and(|last| stamp <= last.stamp && lead_of(last.stamp) <= mapping.clock_error) {
             return Err(Refusal::Repeated);
@@ -262,11 +270,14 @@ impl Sensor {
     }
 }
 
+/// Some publishers begin with a byte order mark, and some end with a NUL.
 fn parse(payload: &[u8]) -> Result<Value, Refusal> {
-    match payload.len() {
-        ..=LONGEST_MESSAGE => serde_json::from_slice(payload).map_err(|error| Refusal::NotJson(error.to_string())),
-        length => Err(Refusal::TooLong(length)),
+    if payload.len() > LONGEST_MESSAGE {
+        return Err(Refusal::TooLong(payload.len()));
     }
+    let text = payload.strip_prefix("\u{feff}".as_bytes()).unwrap_or(payload);
+    serde_json::from_slice(text.strip_suffix(b"\0").unwrap_or(text))
+        .map_err(|error| Refusal::NotJson(error.to_string()))
 }
 
 fn digest(stamp: Timestamp, values: &[Option<f64>]) -> u64 {

@@ -189,3 +189,23 @@ fn a_mistake_in_an_input_is_named() {
     }
     assert!(load(&[VOLTAGE, VOLTAGE]).err().unwrap().to_string().contains("both give `voltage` of bus/b1"));
 }
+
+#[test]
+fn a_bad_quality_withdraws_a_reading_even_with_no_value_or_no_new_time() {
+    let good = json!({"ts": NOON - 5, "v": 210, "q": "good"});
+    for bad in [json!({"ts": NOON - 5, "v": 210, "q": "bad"}), json!({"ts": NOON - 5, "q": "bad"})] {
+        let mut bench = load(&[&format!("{VOLTAGE}valid.q = 'good'")]).unwrap();
+        bench.read("m/A1", good.clone());
+        assert_eq!(bench.read("m/A1", bad.clone()), json!([["bus/b1", 5.0, {"pu": null}]]));
+        for repeat in [&bad, &good] {
+            assert_eq!(bench.refusals("m/A1", repeat), [Refusal::Repeated]);
+        }
+    }
+}
+
+#[test]
+fn a_byte_order_mark_and_a_closing_nul_are_passed_over() {
+    let mut bench = load(&[VOLTAGE]).unwrap();
+    assert_eq!(bench.refusals("m/A1", format!("\u{feff}{}\0", json!({"ts": NOON, "v": 210}))), []);
+    assert_eq!(bench.told(), json!([["bus/b1", 0.0, {"pu": 1.05}]]));
+}

@@ -108,7 +108,7 @@ pub fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
     found
 }
 
-pub fn name_in(config_file: &Path) -> Option<String> {
+fn name_in(config_file: &Path) -> Option<String> {
     let credentials = gateway::Config::read(config_file).ok()?.load_credentials(config_file.parent()?).ok()?;
     Some(credentials.identity().name.clone())
 }

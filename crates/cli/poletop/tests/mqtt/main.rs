@@ -157,4 +157,6 @@ fn a_mistake_in_the_file_is_named_before_anything_is_tried() {
     let gateway = "cluster/gateways/g/gateway.toml";
     rig.write(gateway, &rig.read(gateway).replace("socket =", "# socket ="));
     assert!(refusal().contains("the gateway g has no socket"), "{}", refusal());
+    rig.write(gateway, &rig.read(gateway).replace("# socket =", "sokcet ="));
+    assert!(refusal().contains("unknown field `sokcet`"), "{}", refusal());
 }
