@@ -98,6 +98,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [The protocol side of an IEEE 2030.5 server](sep2-server.md) | Yes |
 | [Declared ages: slow meters, and what a lease costs](declared-ages.md) | Yes |
 | [A lease as IEEE 2030.5 controls](sep2-controls.md) | Yes |
+| [Judging the IEEE 2030.5 server at its clients](sep2-at-the-clients.md) | Yes |
 | [IEEE 2030.5 as a driver of the running cluster](sep2-on-the-cluster.md) | Yes |
 | [IEEE 2030.5 subscriptions](sep2-subscriptions.md) | Yes |
 | [Readings from an MQTT broker](mqtt.md) | Yes |

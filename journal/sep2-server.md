@@ -71,7 +71,7 @@ Session tickets would save most of that, for clients that use them, and are the 
 A client that has yet to connect takes 1.1 kB, and I estimate 5 kB once it has posted everything. A connection takes under 21 kB, which is both its ends together. So the fleet and 18,000 connections come to about 0.9 GB, without the kernel's sockets.
 All state is under one lock. Parsing, TLS and I/O are outside it, so it is held for only a part of those 205 µs of requests, which are a third of a core in all.
 
-**This is arithmetic.** No large load has been run, so latency, contention for the lock and the comparison with envoy are unknown.
+**This is arithmetic.** [A real load](sep2-at-the-clients.md#100000-clients) took over twice as much.
 
 ## Not built
 
