@@ -32,6 +32,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [When a child is given up](giving-up.md) | Yes |
 | [A long link is not a full one](long-links.md) | Yes |
 | [Two tests that the last fixes broke](marginal-tests.md) | Yes |
+| [Getting the fault tests to pass](getting-the-fault-tests-to-pass.md) | A record |
 | [Why a harsh grid was in fail-safe](harsh-field.md) | Yes |
 | [Slack in deep trees](slack-in-deep-trees.md) | Yes |
 | [Failover with no owner](hedging.md) | No: see [twins](twins.md) |
@@ -55,6 +56,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [A declared lease and pace, at the edge](declared-leases.md) | Yes |
 | [Paths that carry only 576 bytes](narrow-paths.md) | Yes |
 | [Short headers](short-headers.md) | Yes |
+| [Saying that a node speaks another protocol](another-protocol.md) | Yes |
 | [What a packet costs a controller](cost-of-a-packet.md) | Yes |
 | [Control leaves QUIC for Noise sessions](noise-sessions.md) | Yes |
 | [The transport between controllers](transport.md) | In part: see [noise-sessions](noise-sessions.md) |
