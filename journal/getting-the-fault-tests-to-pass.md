@@ -47,7 +47,7 @@ relapsed in about half of its draws under it, against none of three before. So p
 | 6248da5d | Racing twins, a quicker founding, small slices in datagrams | 10, of which two were known issues that had gone |
 | e748a62e | Cures of those | 1 |
 | d97458c5 | Fewer mirrors on a narrow link | 2 |
-| d7d2dd24 | The same, only after 16 slow round trips in a row | ROUND5 |
+| d7d2dd24 | The same, only after 16 slow round trips in a row | 0 |
 
 **We had been wrong that these were thin margins with no causes of their own.** Nearly every failure had a real fault behind it. Twins named frames by ids that clashed. A site with no gateways aged every lease. One program took another's readings.
 Several were older than the work that exposed them.
