@@ -59,6 +59,10 @@ The cores do not add up to exactly 32, since the kernel counts them by sampling,
 
 **A wrong guess:** that huge pages for the boards would help, as they did the simulator. With `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` a calm grid's boards took 3.5 cores against 3.8, in one run of each. That is within chance.
 
+## At 599c3f6a
+
+**The question for a borrowed machine.** Declared time, several programs, the new proof of order and the savings of CPU have never run on 1,000 processes. Are the promises kept, is it as quick as 1dd232bf, and where does the time go now?
+
 ## On six cores
 
 With 300 controllers, seed 16104 and 24 s, both runs are void. `stops` had 101,434 inverter-seconds of fail-safe, and its deploy took 22 s. `changing-day` had 25,675. Boards waited for a core 30% of the time, and the cores stayed full for 20 s after the changes had ended.
