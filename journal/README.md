@@ -104,6 +104,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [IEEE 2030.5 as a driver of the running cluster](sep2-on-the-cluster.md) | Yes |
 | [IEEE 2030.5 subscriptions](sep2-subscriptions.md) | Yes |
 | [Readings from an MQTT broker](mqtt.md) | Yes |
+| [Breaking IEEE 2030.5 and MQTT](breaking-sep2-and-mqtt.md) | Yes |
 | [Stock inverters](sunspec.md) | No: see [drivers](drivers.md) |
 
 ## The language
