@@ -3,7 +3,32 @@
 **The problem.** One machine with 32 cores is to hold 120,000 inverters, and [76,000 collapsed](where-the-time-goes.md). Gateways and physics cost more than the boards. A thousand calm controllers are to take 1.8 cores, and the simulator half its time.
 Meanwhile no simulated run might change by a packet, since any change gives each fault test another draw.
 
-**The outcome.** All three targets are missed. A gateway costs a fifth to a quarter less, and the relay half. What is left is spread over hundreds of functions, and the rest of the way needs fewer packets.
+**The outcome.** All three targets are missed. The changes below take perhaps a quarter off a real plant, but that only wins back what this round's features had added since 1dd232bf. The simulator is about 15% quicker, by adding up two changes.
+A machine held 53,000 inverters in one run of three, and in none before. What is left is spread over hundreds of functions, and the rest of the way needs fewer packets.
+
+## Old against new
+
+    benches/time-spent BINARY calm --controllers 800 --seconds 4 --no-traces --seed S
+    benches/time-spent BINARY field --controllers 800 --seconds 10 --no-traces --seed S --inverters 53000
+    benches/time-spent BINARY field --controllers 800 --seconds 10 --no-traces --seed S --inverters 68000 --start-over 20
+
+The builds took turns on a virtual machine with 32 AMD EPYC cores, with seeds 17101 to 17103. They differ by the whole round's work, and not only by this entry's. Runs marked * are void for the plant's lag. None broke a promise.
+The machine's host was busy: its cores waited for 11, 10 and 84 s in the old build's turns, and for 3, 495 and 91 s in the new one's, which were twice as long.
+
+| 800 controllers | target | 1dd232bf | d7d2dd24 |
+| --- | --- | --- | --- |
+| *calm, 30,400 inverters:* boards' cores | 1.4, for 800 | 2.8, 2.9, 3.0 | **3.0, 3.4, 3.2** |
+| the plant's | | 3.9, 3.8, 4.7 | 3.9, 4.4, 4.3 |
+| the relay's | | 0.8, 0.8, 0.9 | 0.6, 0.7, 0.6 |
+| the start, s | | 8.0, 8.5, 11.4 | 7.4, 11.4, 9.8 |
+| *`field`, 53,000:* p99, ms | 70 | 1,306*, 1,181*, 1,312* | 66, 1,054*, 128* |
+| fail-safe, inverter-seconds | 0 | 42,496*, 50,354*, 165,414* | 0, 5,717*, 0* |
+| the plant's lag at p99, ms | 20 | 277, 253, 2,085 | 6, 289, 36 |
+| the start, s | | 15.4, 14.7, 18.5 | 12.0, 17.0, 17.4 |
+| *`field`, 68,000, **switched on over 20 s**:* p99, ms | 70 | not run | 182*, 1,231*, 959* |
+| fail-safe, inverter-seconds | 0 | | 0*, 52,104*, 4,176* |
+
+So boards are a tenth dearer than they were, and that was not traced. At 53,000 the machine had 7 to 14 cores idle on average, so it is the bursts that decide. We did not find out which change made the difference there.
 
 ## Showing that nothing has changed
 
