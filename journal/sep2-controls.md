@@ -22,6 +22,7 @@ that. So a control is renewed as seldom as is safe: when it would not survive on
 
 - **Controls are made when the client polls,** and not when a lease is written. A write costs one insertion, and the list never has a control that was out of date before anyone could read it.
   By its source, `py20305` ignores the status *superseded* and runs a list in order, so it would apply each of those for a moment.
+- **The control in force is listed first,** against the standard's order by start. It was behind all that it had superseded, so a client that read one short page missed even a stop.
 - **A control ends `clock_error_s` before its lease, and starts that long ago.** A slow clock would hold it too long, and would wait for the new one after dropping the old.
 - **A leased control has no randomisation.** Polls are spread already. A period of a schedule may have some, and is shortened by as much, so that the latest start still ends in time.
 - **At most one decision a second.** Clients order controls by `creationTime`, in whole seconds. Dating them ahead would make a restarted server's controls lose to the old one's.
