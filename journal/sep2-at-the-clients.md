@@ -33,7 +33,7 @@ Three runs, of 1,000 to 2,000 clients, made about 430,000 polls through 22 fault
 
 In that last one both servers answered for as long as the cut lasted, since any host's word was enough for the old one. It gave 2,866 answers after the new one's first. In 72 polls a client went back to an older fact, and 19 times one that had registered was not on the list.
 My first list of faults had only cut machines off one by one, and passed. I added this one after reading the limit in the server's own manual.
-[The server has since been changed](sep2-on-the-cluster.md) to count its hosts, and that fault then kept every promise in a run by the change's author. I have not played the 22 again since, and the load is also from before.
+[The server has since been changed](sep2-on-the-cluster.md) to count its hosts. At 3a78e7f6, in a debug build with 1,000 clients, all 22 faults then kept every promise, through 210,000 polls. The load below is from before that change.
 
 The bound on leases is tight enough to judge by. Of 202,617 controls in one run, the nearest ended 43 ms inside it, and the median 1.04 s.
 
