@@ -65,3 +65,8 @@ In the story of `no_value_is_computed_without_a_living_gateway_on_harsh_links` t
 
 A wrong guess was that the hosts' repeats filled the pole's link. Without them it has 7% fewer bytes and as many lapses.
 The same seed has a tree of three levels, whose answers are 1.85 s old when they come. It can hold few leases, and yet has two fifths of the packets. Nothing was done about that.
+
+## What is left of the dark gateways
+
+With abridged marks, which are not in the tree, draw 40 of that test had a fail-safe. The root took a standby's frame that was only fuller, 4 ms before the first host's much younger one, and was then behind for 400 ms.
+Its first proved answer reached the site in time, but was not passed on, being neither a move nor younger. Two cures are untried: to let such a frame wait on the way up too, and to count the end of being behind as a move.

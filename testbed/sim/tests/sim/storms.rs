@@ -70,6 +70,18 @@ fn control_and_the_usual_traffic_are_back_five_seconds_after_every_link_has_been
     }
 }
 
+/// Every lease ends in the pause, and every gateway then asks every host.
+#[test]
+fn overload_ends_by_itself_on_a_machine_with_room_for_three_times_the_calm_traffic() {
+    for Stage(scenario) in calm(24, 22.0).fault(6.0, Fault::Pause, Who::All, 3.0).draws(2) {
+        let machine = Options { datagrams_per_s: Some(3_500), unlimited_for: seconds(6.0), ..Options::default() };
+        let record = crate::outcome::simulate(&scenario, machine).unwrap();
+        let is_back = |write: &Write| write.source == Source::Rule && write.at < record.run.zero + seconds(19.0);
+        let late = record.plant.writes["limit"].values().filter(|writes| !writes.last().is_some_and(is_back));
+        assert_eq!(late.count(), 0, "seed {}", scenario.seed);
+    }
+}
+
 #[test]
 fn the_areas_of_a_large_grid_begin_a_change_in_turn() {
     let record = crate::outcome::simulate(&calm(200, 3.5).deploy(0.5, next()).0, Options::default()).unwrap();

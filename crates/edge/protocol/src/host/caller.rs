@@ -28,6 +28,8 @@ pub struct Caller {
     channel: Channel,
     pub hop: Duration,
     schedule: Schedule,
+    /// It is a gateway, and [those have swamped this node](Post::was_swamped).
+    is_queued: bool,
     pub heard: Instant,
     /// It is not called for its first frame before this.
     pub first_call: Instant,
@@ -137,6 +139,7 @@ impl Caller {
             channel,
             hop,
             schedule: rhythm.of_child(hop, Duration::ZERO),
+            is_queued: false,
             heard: Instant::LONG_AGO,
             first_call: Instant::LONG_AGO,
             chosen_until: Instant::LONG_AGO,
@@ -387,6 +390,8 @@ impl Caller {
                 let held = service.held.filter(|held| held.host == self.node)?;
                 ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable), self.chosen_until)
             }
+            // Its frame is only late, and would be later for each host's call and each reply.
+            Timer::Call if self.is_queued && self.schedule.is_overloaded() => return None,
             Timer::Call => {
                 // In a queue every twin has been asked for an echo, and each would call every gateway.
                 let is_left_to_a_twin = self.schedule.lag >= TICK && self.schedule.is_full() && !self.is_first;
@@ -459,6 +464,7 @@ impl Caller {
     pub fn send(&mut self, service: Service, hosts: usize, post: &mut impl Post) -> bool {
         let now = post.now();
         (self.schedule.queue, self.schedule.lag) = post.congestion(self.is_gateway.then_some(Peers::Gateways));
+        self.is_queued = self.is_gateway && post.was_swamped(Peers::Gateways);
         if self.next_timer(service, now) > now {
             return false;
         }

@@ -23,6 +23,8 @@ const QUEUED_IN_A_ROW: u8 = 5;
 /// A queue that takes up the lease's whole reserve overloads a node. It stays so until a lease after the queue has become short.
 const LONG_QUEUE: Duration = RESERVE;
 const SHORT_QUEUE: Duration = Duration::from_millis(100);
+/// Round trips through a long queue are far apart. So at a node that was swamped, it lasts this long unless a quick one ends it.
+const LONG_QUEUE_LIFE: Duration = PATIENCE.saturating_mul(3);
 
 /// After a pause a node is strained only while it reads what has waited, so that nobody fails back to it in the middle of that.
 const BACKLOG: Duration = Duration::from_millis(100);
@@ -37,6 +39,8 @@ pub struct Load {
     queued_until: Instant,
     overloaded_until: Instant,
     long_queue_at: Instant,
+    /// See [`Post::was_swamped`](crate::edge::Post::was_swamped). It is of round trips to controllers, and to gateways.
+    swamped_at: [Instant; 2],
     /// See [`Post::is_narrow`](crate::edge::Post::is_narrow).
     pub narrow_until: Instant,
     /// See [`Post::is_jammed`](crate::edge::Post::is_jammed). It lasts for as long as the link then counts as narrow.
@@ -105,6 +109,7 @@ impl Load {
         overloaded_until: Instant::LONG_AGO,
         changing_until: Instant::LONG_AGO,
         long_queue_at: Instant::LONG_AGO,
+        swamped_at: [Instant::LONG_AGO; 2],
         narrow_until: Instant::LONG_AGO,
         jammed_until: Instant::LONG_AGO,
         has_relapsed: false,
@@ -205,8 +210,14 @@ impl Load {
                 }
             }
         }
-        if long.is_telling(QUEUED_IN_A_ROW, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
+        // No packet is merely held back for half a lease, and a gateway would take seconds to see more of those.
+        let is_swamped = took > PATIENCE / 2 && self.quickest_ever < SHORT_QUEUE;
+        let enough = if is_swamped { 2 } else { QUEUED_IN_A_ROW };
+        if long.is_telling(enough, false) || queue == Queue::Long && any.is_telling(LATE_IN_A_ROW, true) {
             (self.overloaded_until, self.long_queue_at, self.quickest) = (now + PATIENCE, now, quickest);
+            if is_swamped {
+                self.swamped_at[usize::from(is_gateway)] = now;
+            }
         } else if took < SHORT_QUEUE {
             self.long_queue_at = Instant::LONG_AGO;
         }
@@ -241,13 +252,18 @@ impl Load {
     }
 
     pub fn queue(&self, now: Instant) -> Queue {
-        if now < self.overloaded_until {
+        let was_swamped = self.was_swamped(now, Peers::Hosts) || self.was_swamped(now, Peers::Gateways);
+        if now < self.overloaded_until || was_swamped && now - self.long_queue_at < LONG_QUEUE_LIFE {
             Queue::Long
         } else if now < self.queued_until {
             Queue::Short
         } else {
             Queue::None
         }
+    }
+
+    pub fn was_swamped(&self, now: Instant, peers: Peers) -> bool {
+        now - self.swamped_at[usize::from(matches!(peers, Peers::Gateways))] < LONG_QUEUE_LIFE
     }
 
     /// Whether round trips have lately shown a long queue.

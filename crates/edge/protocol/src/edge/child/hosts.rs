@@ -4,8 +4,8 @@ use poletop_plan::NodeId;
 
 use super::{Called, Child, Ranks, Role, Sent, Unechoed};
 use crate::Instant;
-use crate::edge::{Heard, Kind, Post, Queue, RepairTokens, Schedule, Unproved};
-use crate::timing::{LATE, TICK};
+use crate::edge::{Heard, Kind, Peers, Post, Queue, RepairTokens, Schedule, Unproved};
+use crate::timing::{LATE, PATIENCE, TICK};
 
 impl Child {
     /// If the hosts have changed, it asks them all. It keeps the answer of a host that stays.
@@ -122,8 +122,11 @@ impl Child {
         let mut ranks = Ranks::from_iter((self.chosen..self.chosen + reach.min(room)).map(|rank| rank % all));
         ranks.retain(|rank| kind != Kind::Plain || post.hop(self.hosts[*rank]) <= schedule.hop + TICK);
         let others = Ranks::from_iter((0..all).filter(|rank| kind == Kind::Urgent && !ranks.contains(rank)));
+        // In a long queue every host is late, so an overloaded child tries another only if it hears none.
+        let is_swamped = schedule.is_overloaded() && post.was_swamped(Peers::Hosts);
+        let fewest = if is_swamped && now - self.heard < PATIENCE { 1 } else { 2 };
         for _ in 0..others.len() {
-            if ranks.len() < room.max(2) && self.repairs.take(now) {
+            if ranks.len() < room.max(fewest) && self.repairs.take(now) {
                 ranks.push(others[self.turn % others.len()]);
                 self.turn = self.turn.wrapping_add(1);
             }
