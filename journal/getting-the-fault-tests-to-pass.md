@@ -48,6 +48,8 @@ relapsed in about half of its draws under it, against none of three before. So p
 | e748a62e | Cures of those | 1 |
 | d97458c5 | Fewer mirrors on a narrow link | 2 |
 | d7d2dd24 | The same, only after 16 slow round trips in a row | 0 |
+| not kept | [Abridged marks](abridged-marks.md), and a first rule for [overload](overload.md) | At least 2. The run was ended early. |
+| the commit "Let overload end by itself" | That rule, confined to round trips of over a second | 0 |
 
 **We had been wrong that these were thin margins with no causes of their own.** Nearly every failure had a real fault behind it. Twins named frames by ids that clashed. A site with no gateways aged every lease. One program took another's readings.
 Several were older than the work that exposed them.

@@ -184,3 +184,14 @@ A model that wrote none of these read them.
 `a_stop_cannot_come_back_after_a_hundred_later_stops` is a plain test again. Eight planted bugs no longer applied, and are written for today's code. `frames-of-any-plan` now takes an answer's outer frame under every plan, since plans share one edge.
 
 The judges of several programs have [three more corrections](bugs/main-wrote-its-abstention-to-the-device.md#found-in-the-same-search). Each follows what the judges of one program already allow. [Three false alarms](bugs/main-wrote-its-abstention-to-the-device.md#three-more-false-alarms-of-the-judges) were corrected later.
+
+## IEEE 2030.5 on the cluster, and the outside check
+
+Each of these was read by someone who did not write it.
+
+| change | as strict? |
+| --- | --- |
+| The procedures and the check with `py20305` run against a real cluster. The stand-in that they used is deleted. | For the procedures, yes. The check with `py20305` gained a stop, but **no longer asserts on the responses and telemetry that the client posts.** The procedures and the server's own tests cover those, with other clients. |
+| The fault `move:cut_off_with_hosts` does not wait for the new server to serve. | The same promises are judged. A new server now rightly waits while the old one has the hosts. |
+| In the outside check's `exports.rules`, the schedule's rule also reads an optional input, both ways. | Yes. It gives the same values. The compiler had refused the old text since 4d03d4d5, so `--dispatch` could not run. |
+| `scripts/test` has lost its step "Python tests". | It had run no test since 93a6eb4d. |

@@ -1,4 +1,4 @@
-//! The record as a folder of files that anyone's tools can read. `docs/scenarios.md` lists them.
+//! The record as a folder of files that anyone's tools can read. `docs/reports.md` lists them.
 
 mod load;
 mod save;

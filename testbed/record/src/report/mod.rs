@@ -1,4 +1,4 @@
-//! The figures of a run. `docs/scenarios.md` says what each means.
+//! The figures of a run. `docs/reports.md` says what each means.
 
 mod cost;
 mod hosts;
