@@ -236,7 +236,6 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Less for each turn](less-for-each-turn.md) | Yes |
 | [Where the time goes](where-the-time-goes.md) | A record |
-| [Overload still outlasts its cause](overload.md) | A record |
 | [A start still collapses on a machine that could hold the grid](a-start-on-a-full-machine.md) | A record |
 | [Overload outlasts its cause](overload.md) | A record |
 | [What the fixes since a79917ef cost](what-the-fixes-since-a79917ef-cost.md) | A record |
