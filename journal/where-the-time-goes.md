@@ -63,6 +63,58 @@ The cores do not add up to exactly 32, since the kernel counts them by sampling,
 
 **The question for a borrowed machine.** Declared time, several programs, the new proof of order and the savings of CPU have never run on 1,000 processes. Are the promises kept, is it as quick as 1dd232bf, and where does the time go now?
 
+    benches/time-spent BINARY field-faults --seed 17404
+    benches/time-spent BINARY calm --deploy 5 --seed 17405 --no-traces
+
+The method and the limits are as above, and each figure is again **one run.** Neither run was void, and no promise was broken. The build lacks the rules that [end an overload](overload.md).
+
+| | a reaction, in `field-faults` | the start of that run | a deploy to a calm grid |
+| --- | --- | --- | --- |
+| **the limit** | 40 to 60 ms | about 1.7 s | about 0.9 s |
+| saved | | 4.3 s | 0.9 s |
+| half | 51 ms | 7.6 s | 2.0 s |
+| 90% | 55 ms | 8.5 s | 2.7 s |
+| 99% | 66 ms, also if a host had failed | | |
+| **the last** | 301 ms, of 1,920 | 9.8 s | 3.2 s |
+| the long tail | 246 ms | 1.4 s | 0.5 s |
+| *until the 90%, cores:* | *(the whole run)* | | |
+| boards computing | 7.0 | 9.0 | 5.6 |
+| gateways and physics computing | 8.8 | 10.5 | 8.0 |
+| sending and waking: the kernel, and the relay | 4.4 | 4.6 | 4.1 |
+| idle with a disk pending | 0.0 | 0.1 | 0.8 |
+| idle | 12.3 | 5.8 | 11.5 |
+| *a board's control thread:* running | 0.9% | 1.2% | 0.7% |
+| waiting for a core | 0.9% | 12% | 1.4% |
+| datagrams a second | 141,000 | 177,000 | 121,000 |
+| fail-safe, inverter-seconds | 0.9 | | 0 |
+| the plant's lag at p99 | 6 ms | | 11 ms |
+
+**Why the last were last.** The slowest reaction was on a feeder whose host had failed, and was not traced. The last 1% of the start were on six hosts, two of which had over a hundred inverters each.
+A deploy still waits for its area's turn, while a third of the machine is idle. It now sends a quarter fewer datagrams, and its run is no longer void.
+
+**What got worse.** Boards compute 7.0 cores where they did 5.5, and p99 is 66 ms where it was 60. The machine was another, and the relay now adds up to 2 ms, so these are not like for like. The runs below agree that boards are dearer.
+
+**What stands in the way** is that [a datagram costs 75 µs](less-for-each-turn.md), spread over hundreds of functions, and that [a start on a full machine](a-start-on-a-full-machine.md) feeds itself.
+
+**Two void runs came first.** They were to begin three pairs of `field-faults` on seed 17401, but the machine's host was taking about a quarter of its busy time. 1dd232bf never came under control. 599c3f6a did, with no fail-safe, a p99 of 116 ms and a lag of 32 ms. The other pairs were not run.
+
+## Against 1dd232bf, before the savings of CPU
+
+These are of 800 controllers for 14 s on an idle machine, with the builds in turn, on the seeds 17301 to 17303. No run was void. ee3ebd87 is from before [racing twins](racing-twins.md) and [less for each turn](less-for-each-turn.md), which has later runs.
+
+| | 1dd232bf | ee3ebd87 |
+| --- | --- | --- |
+| `field-faults`: healthy p99, ms | 57, 57, 57 | 60, 60, 59 |
+| p99 of those hit by a failure | 94, 61, 62 | 114, 74, 65 |
+| boards, cores | 6.6, 6.6, 6.6 | 7.4, 7.2, 7.3 |
+| the busiest board, kB/s | 302, 310, 337 | 299, 296, 330 |
+| fail-safe, inverter-seconds | 0, 0, 0 | 1.4, 0, 0 |
+| `busy-faults`: healthy p99 | 95, 90, 83 | 177, 106, 111 |
+| p99 of those hit by a failure | 73, 65, 76 | 146, 92, 106 |
+| fail-safe | 0, 0.1, 0 | 1.9, 0, 0 |
+
+The command line was timed too, once each, in CPU-seconds on a busy machine. On 110,700 inverters, `check` of five example programs took 1.5 to 12 s on 1dd232bf, and 1.8 to 13 s now. `explain` took 2.5 and 3.3, and `init` 13 and 11. On 1,230 inverters each took under 0.2 s.
+
 ## On six cores
 
 With 300 controllers, seed 16104 and 24 s, both runs are void. `stops` had 101,434 inverter-seconds of fail-safe, and its deploy took 22 s. `changing-day` had 25,675. Boards waited for a core 30% of the time, and the cores stayed full for 20 s after the changes had ended.
