@@ -195,3 +195,4 @@ Each of these was read by someone who did not write it.
 | The fault `move:cut_off_with_hosts` does not wait for the new server to serve. | The same promises are judged. A new server now rightly waits while the old one has the hosts. |
 | In the outside check's `exports.rules`, the schedule's rule also reads an optional input, both ways. | Yes. It gives the same values. The compiler had refused the old text since 4d03d4d5, so `--dispatch` could not run. |
 | `scripts/test` has lost its step "Python tests". | It had run no test since 93a6eb4d. |
+| The test of a handshake's sizes compares a reply exactly with its sender's own call, and within four bytes with the call that it answers. | Yes, but for those bytes. One certificate in 256 has a shorter serial number, so the old test failed about one run in 128. It did so once. |

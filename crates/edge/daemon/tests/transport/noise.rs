@@ -95,7 +95,9 @@ fn a_handshake_fits_one_datagram_each_way_and_a_reply_is_hardly_longer_than_its_
     let (mut caller, mut called) = (pole(&authority, "p"), pole(&authority, "q"));
     let (first, _) = caller.initiate(&[0; 16]);
     let (second, _) = called.respond(&first, &[0; 16]).unwrap();
-    assert!(second.len() < 600 && second.len() == first.len() + 32);
+    // Certificates differ in length by a byte or two, so the exact comparison is with a call of the same node.
+    assert!(second.len() < 600 && second.len() <= first.len() + 36);
+    assert_eq!(second.len(), called.initiate(&[0; 16]).0.len() + 32);
 
     let fastest = |rounds: u32, work: &mut dyn FnMut()| {
         let time = |_| {
