@@ -127,6 +127,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 | entry | does it stand? |
 | --- | --- |
+| [A million inverters in closed loop](a-million-inverters.md) | Yes |
 | [The keepers at a million](keepers-at-a-million.md) | Yes |
 | [Keepers that cannot trust their disks](keeper-recovery.md) | Yes |
 | [A leader from three keepers of five](a-bare-majority.md) | Yes |

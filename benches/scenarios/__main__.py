@@ -8,6 +8,7 @@ import argparse
 import inspect
 from pathlib import Path
 
+import million  # noqa: F401
 import totals  # noqa: F401
 import workloads  # noqa: F401 (it adds to the catalogue, as do the rounds, which it imports)
 from catalogue import CATALOGUE

@@ -155,6 +155,10 @@ def bad_day(scenario: Scenario) -> None:
     """Two minutes of an ordinary day, with a storm, a fire, congestion and a blackout in turn."""
     scenario.seconds = BAD_DAY_S
     ordinary_day(scenario)
+    add_troubles(scenario)
+
+
+def add_troubles(scenario: Scenario) -> None:
     for at, trouble in zip(TROUBLES_AT, (storm, fire, congestion, blackout), strict=True):
         trouble(scenario, at)
 
