@@ -30,6 +30,24 @@ The driver turns a timestamp into a time on the socket's clock once, when the me
 **My first rule for quality was wrong,** as a tester (a model) who wrote none of the code showed. A front end that loses its source sends the bad quality with no value, or with the last value's time. I took the first for another input's message and the second for a repeat, so the old value stayed in force.
 Both now withdraw the reading, and only a newer time brings one back.
 
+## What a restart forgets
+
+The same tester had a restarted driver take back a retained reading that a later message, not retained, had withdrawn. It also took a retained one that it had refused as future-dated, once the date had passed.
+The cause of both is that what makes a message unfit was only in the driver's memory.
+
+| way | |
+| --- | --- |
+| Keep withdrawals and digests on a disk | It is wrong with an old or empty disk, and knows nothing of what was published while the driver was down. |
+| Let the gateway refuse whatever is older than a withdrawal | It is wrong once the gateway restarts too, and does nothing for a date in the future. |
+| A persistent session | A broker may drop its queue, and a new client has none. |
+| Ignore messages that come with the retain flag | This cures both stories. But a bridge that reconnects sends its retained messages on as new ones, and a publisher may repeat itself. |
+| **Take a value only if it was witnessed:** it has no retain flag, and cannot have been measured before the driver started | Chosen. It needs no memory. Whatever an earlier driver took is dated before this one's start, so none of it comes back. |
+
+A withdrawal needs no witness, since it gives no value, and the gateway may still hold the reading from the earlier driver. If it is older than the driver it is dated at the start.
+That also cured a false display: a retained message that was long stale counted as a lapse, the next message as a second, and the meter was listed as `TOO SLOW` for three times that age.
+
+The price is time. A first start has no reading until each meter next reports, and a restart misses what a head-end had measured and not yet sent. Gateways keep what they had. A reboot cost as much already, since the sockets' clock begins there.
+
 ## The broker
 
 It subscribes at QoS 0 with a clean session. A session would bring a backlog that only delays the newest reading.
@@ -37,7 +55,7 @@ It subscribes at QoS 0 with a clean session. A session would bring a backlog tha
 `rumqttc` 0.25.1 is used with its own rustls provider turned off, so that no build gains a second cryptography library. Two things in its source shaped the code. A packet over the client's limit ends the connection,
 so one large retained message would end every connection, and the limit is therefore MQTT's own 256 MB. Its `matches` slices a topic at its first byte, which panics on `é`, so topics are matched here.
 
-**Mosquitto 2.0.11 delivered only 44,515 of 100,000 retained messages** with its default `max_queued_messages` of 1,000, though the subscription was at QoS 0. With no limit it delivered all. The manual says so.
+**Mosquitto 2.0.11 delivered only 44,515 of 100,000 retained messages** with its default `max_queued_messages` of 1,000, though the subscription was at QoS 0. With no limit it delivered all. That matters little now that they give no readings.
 
 ## Figures
 
@@ -49,15 +67,13 @@ so one large retained message would end every connection, and the limit is there
 | 20,000 | all 200,000 | 19 µs | 3.8 ms | 23 ms |
 | 50,000 | all 500,000 | 13 µs | 25 ms | 790 ms |
 
-From its start it read the grid and handed on 100,000 retained readings in 2.1 s. It took 75 MB. At a low rate each message pays for a wake-up and a write, and at a high one those are shared. I did not find out which of the three processes made the last p99.
+While it still took them, it read the grid and handed on 100,000 retained readings in 2.1 s. It took 75 MB. At a low rate each message pays for a wake-up and a write, and at a high one those are shared. I did not find out which of the three processes made the last p99.
 100,000 meters that report every five minutes send 333 messages a second, which is under 4% of a core, so nothing was optimised.
 
 On a real cluster of two controllers and 40 gateways, with 10,000 meters under one `max` and 300 other messages a second, a voltage that crossed its limit went from the publisher to a setpoint at another gateway in 6 ms at the median, and 12 ms at most in 40 tries.
 
 ## What is not solved
 
-- A driver that restarts has forgotten which retained messages came from the future. It also takes a retained reading, at its true age, that a later message had withdrawn without being retained. Both need a disk, which it does not have.
-- A meter whose retained message was long stale is listed as `TOO SLOW` for three times that age, though it has reported since.
-- The socket's clock begins at boot, so a reading from before then is dropped even if it is still fresh.
+- A message that is published anew after its false date has passed, to a driver that never heard it before, is the same in every byte as a true one. Only `clock_error_s` guards against that.
 - Nothing compares an input's name with the program's. A misspelt one shows only as a missing reading.
 - There is no Sparkplug, MQTT 5 or WebSocket, no metrics for Prometheus, and no systemd unit. Only Mosquitto has been tried.

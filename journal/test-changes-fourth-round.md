@@ -196,3 +196,10 @@ Each of these was read by someone who did not write it.
 | In the outside check's `exports.rules`, the schedule's rule also reads an optional input, both ways. | Yes. It gives the same values. The compiler had refused the old text since 4d03d4d5, so `--dispatch` could not run. |
 | `scripts/test` has lost its step "Python tests". | It had run no test since 93a6eb4d. |
 | The test of a handshake's sizes compares a reply exactly with its sender's own call, and within four bytes with the call that it answers. | Yes, but for those bytes. One certificate in 256 has a shorter serial number, so the old test failed about one run in 128. It did so once. |
+
+## MQTT takes only what it has witnessed
+
+| change | as strict? |
+| --- | --- |
+| The test with a real broker showed that a repeat makes nothing fresh with a reading 75 s old under `fresh 90 s`. That is now older than the driver, so it uses a new one under `fresh 15 s`. | Yes. The bound on the lease is the same 15 s. The retained message that must not count is now a fresh one, which is stricter. |
+| That test, the one of a huge message, and the story of the withdrawn reading publish their good readings once the driver has subscribed. | Yes. The story's trigger and verdict are unchanged, and it fails on `b5bc20b6`. |

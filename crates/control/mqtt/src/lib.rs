@@ -29,7 +29,7 @@ use crate::broker::{Broker, BrokerConfig, Heard};
 use crate::clock::Clock;
 use crate::feed::Feed;
 use crate::mapping::InputConfig;
-use crate::meters::Meters;
+use crate::meters::{Message, Meters};
 use crate::refusals::Refusals;
 
 /// Paths are relative to the file.
@@ -66,7 +66,7 @@ impl Driver {
         };
         let files = configs_under(&place, 3).into_iter().map(named).collect::<Result<BTreeMap<_, _>>>()?;
         ensure!(!files.is_empty(), "there is no gateway.toml under {}", place.display());
-        let meters = Meters::new(config.inputs, &grid, |gateway| files.contains_key(gateway))?;
+        let meters = Meters::new(config.inputs, &grid, |gateway| files.contains_key(gateway), poletop_drivers::now())?;
         let feeds = meters.gateways().map(|name| Feed::new(name, &files[name])).collect::<Result<_>>()?;
         let broker = Broker::new(config.broker, folder, meters.filters()).context("in [broker]")?;
         Ok(Driver { broker, clock: Clock::new(config.trust_clock)?, meters, feeds })
@@ -101,7 +101,8 @@ impl Driver {
             loop {
                 let message = broker.next_message().await;
                 let (meters, refusals) = (&mut *meters.borrow_mut(), &mut *refusals.borrow_mut());
-                for outcome in meters.take(&message.topic, &message.payload, clock.read()) {
+                let heard = Message { topic: &message.topic, payload: &message.payload, is_retained: message.retain };
+                for outcome in meters.take(heard, clock.read()) {
                     match (outcome, show) {
                         (Ok(sensor), Some(show)) => show(meters.show(sensor, poletop_drivers::now())),
                         (Err(refusal), Some(show)) => show(format!("{:?} is ignored: {refusal}", message.topic)),

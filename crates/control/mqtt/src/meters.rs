@@ -1,4 +1,7 @@
 //! The newest reading of each input of each device, and which of them its gateway has yet to be told. There is no I/O here.
+//!
+//! Nothing is stored, so a value is taken only if the driver has witnessed it: it was measured since the driver started, and was
+//! heard as it was published. Of any other, nobody can tell whether it has since been withdrawn, or was dated in the future.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -24,6 +27,23 @@ pub struct Meters {
     inputs: Vec<Input>,
     sensors: Vec<Sensor>,
     gateways: Vec<Gateway>,
+    /// On the clock of the gateways' sockets.
+    started: Duration,
+}
+
+pub struct Message<'a> {
+    pub topic: &'a str,
+    pub payload: &'a [u8],
+    /// It comes from the broker's store, since it was published before the subscription.
+    pub is_retained: bool,
+}
+
+/// How a message came.
+#[derive(Clone, Copy)]
+struct Arrival {
+    now: Now,
+    started: Duration,
+    is_retained: bool,
 }
 
 struct Input {
@@ -71,9 +91,14 @@ struct Observation<'a> {
 }
 
 impl Meters {
-    pub fn new(configs: Vec<InputConfig>, grid: &Grid, is_here: impl Fn(&str) -> bool) -> Result<Meters> {
+    pub fn new(
+        configs: Vec<InputConfig>,
+        grid: &Grid,
+        is_here: impl Fn(&str) -> bool,
+        started: Duration,
+    ) -> Result<Meters> {
         ensure!(!configs.is_empty(), "there must be an [[input]]");
-        let mut meters = Meters { inputs: Vec::new(), sensors: Vec::new(), gateways: Vec::new() };
+        let mut meters = Meters { inputs: Vec::new(), sensors: Vec::new(), gateways: Vec::new(), started };
         let (names, mut gateways) = (Gateways::of(grid), HashMap::new());
         for (number, config) in (1..).zip(configs) {
             let (name, table) = (config.name.clone(), config.table.clone());
@@ -158,7 +183,8 @@ impl Meters {
     }
 
     /// Gives each sensor that has a new reading, and each reason for ignoring a part of the message.
-    pub fn take(&mut self, topic: &str, payload: &[u8], now: Option<Now>) -> Vec<Result<SensorId, Refusal>> {
+    pub fn take(&mut self, message: Message<'_>, now: Option<Now>) -> Vec<Result<SensorId, Refusal>> {
+        let Message { topic, payload, is_retained } = message;
         // An empty message only clears what the broker retains.
         if payload.is_empty() {
             return Vec::new();
@@ -167,6 +193,7 @@ impl Meters {
             (Ok(message), Ok(now)) => (message, now),
             (Err(refusal), _) | (_, Err(refusal)) => return vec![Err(refusal)],
         };
+        let arrival = Arrival { now, started: self.started, is_retained };
         let (mut outcomes, mut unconcerned, mut is_for_any) = (Vec::new(), None, false);
         for Input { mapping, sensors } in &self.inputs {
             let Some(cells) = mapping.pattern.cells(topic) else { continue };
@@ -182,7 +209,7 @@ impl Meters {
                         || Refusal::Stranger { table: mapping.config.table.clone(), key: named(mapping, &key) };
                     sensors.get(&key).copied().ok_or_else(stranger)
                 });
-                let take = |id: SensorId| self.sensors[id.0].take(mapping, record, now).map(|()| id);
+                let take = |id: SensorId| self.sensors[id.0].take(mapping, record, arrival).map(|()| id);
                 outcomes.extend(found.transpose().map(|found| found.and_then(take)));
             }
         }
@@ -239,7 +266,8 @@ impl Meters {
 }
 
 impl Sensor {
-    fn take(&mut self, mapping: &Mapping, record: Record<'_>, now: Now) -> Result<(), Refusal> {
+    fn take(&mut self, mapping: &Mapping, record: Record<'_>, arrival: Arrival) -> Result<(), Refusal> {
+        let Arrival { now, started, is_retained } = arrival;
         let (stamp, values) = (mapping.time(record)?, mapping.values(record, &self.divisors)?);
         let age_of = |stamp| Duration::try_from(now.time.duration_since(stamp)).ok();
         let lead_of = |stamp: Timestamp| Duration::try_from(stamp.duration_since(now.time)).unwrap_or_default();
@@ -264,7 +292,13 @@ impl Sensor {
             return Err(Refusal::Repeated);
         }
         let age = age_of(stamp).unwrap_or_default() + mapping.clock_error - lead_of(stamp);
-        let taken = now.since_boot.checked_sub(age).ok_or(Refusal::BeforeBoot)?;
+        let taken = now.since_boot.checked_sub(age).filter(|&taken| taken >= started);
+        // A withdrawal needs no witness, and the gateway may still have the reading from an earlier driver.
+        let taken = match taken {
+            _ if is_empty(&values) => taken.unwrap_or(started),
+            _ if is_retained => return Err(Refusal::Retained),
+            taken => taken.ok_or(Refusal::BeforeStart)?,
+        };
         self.newest = Some(Reading { stamp, taken, values });
         Ok(())
     }

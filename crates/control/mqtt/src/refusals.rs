@@ -24,8 +24,10 @@ pub enum Refusal {
     OnceFuture,
     #[error("it is no newer than one that came before")]
     Repeated,
-    #[error("it was measured before this machine started")]
-    BeforeBoot,
+    #[error("it is a retained one, which may have been withdrawn since. Its meter's next message will count")]
+    Retained,
+    #[error("it may have been measured before this driver started, and withdrawn since")]
+    BeforeStart,
 }
 
 /// Of one period.

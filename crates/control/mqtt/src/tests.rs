@@ -7,7 +7,7 @@ use poletop_language::Grid;
 use serde_json::{Value, json};
 
 use crate::clock::Now;
-use crate::meters::Meters;
+use crate::meters::{Message, Meters};
 use crate::refusals::Refusal;
 
 const BUSES: &str = "id,serial,nominal_v,gateway\nb1,A1,200,g\nb2,77,100,g\nb3,,,g\nfar,F,,elsewhere\n";
@@ -19,13 +19,15 @@ const VOLTAGE: &str = r#"name = "voltage"
 "#;
 /// 2027-01-15T08:00:00Z, when the machine has been up for 10,000 s.
 const NOON: i64 = 1_800_000_000;
+/// The driver has run for this many seconds by then.
+const RUN: i64 = 9_000;
 
 struct Bench(Meters, i64);
 
 fn load(inputs: &[&str]) -> anyhow::Result<Bench> {
     let grid = Grid::parse([("bus".into(), BUSES.into())])?;
     let inputs = inputs.iter().map(|text| toml::from_str(text)).collect::<Result<_, _>>()?;
-    Ok(Bench(Meters::new(inputs, &grid, |gateway| gateway == "g")?, 0))
+    Ok(Bench(Meters::new(inputs, &grid, |gateway| gateway == "g", Duration::from_secs((10_000 - RUN) as u64))?, 0))
 }
 
 impl Bench {
@@ -35,8 +37,15 @@ impl Bench {
     }
 
     fn refusals(&mut self, topic: &str, message: impl ToString) -> Vec<Refusal> {
-        let outcomes = self.0.take(topic, message.to_string().as_bytes(), Some(self.now()));
-        outcomes.into_iter().filter_map(Result::err).collect()
+        self.hear(Message { topic, payload: message.to_string().as_bytes(), is_retained: false })
+    }
+
+    fn retained(&mut self, message: &Value) -> Vec<Refusal> {
+        self.hear(Message { topic: "m/A1", payload: message.to_string().as_bytes(), is_retained: true })
+    }
+
+    fn hear(&mut self, message: Message<'_>) -> Vec<Refusal> {
+        self.0.take(message, Some(self.now())).into_iter().filter_map(Result::err).collect()
     }
 
     /// The device, age and values of each reading that the gateway is told.
@@ -104,7 +113,9 @@ fn readings_go_on_when_this_machines_clock_is_put_back_and_stop_while_it_is_not_
     bench.read("m/A1", json!({"ts": NOON, "v": 200}));
     bench.1 = -3_600;
     let message = json!({"ts": NOON - 3_601, "v": 210});
-    assert_eq!(bench.0.take("m/A1", message.to_string().as_bytes(), None), [Err(Refusal::NoClock)]);
+    let text = message.to_string();
+    let heard = Message { topic: "m/A1", payload: text.as_bytes(), is_retained: false };
+    assert_eq!(bench.0.take(heard, None), [Err(Refusal::NoClock)]);
     assert_eq!(bench.read("m/A1", message), json!([["bus/b1", 1.0, {"pu": 1.05}]]));
 }
 
@@ -122,7 +133,7 @@ fn a_malformed_message_gives_no_reading_and_a_reason() {
         (with(json!(null), json!(230)), "not a count"),
         (with(json!(true), json!(230)), "not a count"),
         (with(json!(1e300), json!(230)), "not a count"),
-        (with(json!(-5), json!(230)), "before this machine started"),
+        (with(json!(-5), json!(230)), "before this driver started"),
         (with(json!(NOON), json!("NaN")), "not a number"),
         (with(json!(NOON), json!(1e20)), "not a number below"),
         (with(json!(NOON), json!([230])), "not a number"),
@@ -201,6 +212,28 @@ fn a_bad_quality_withdraws_a_reading_even_with_no_value_or_no_new_time() {
             assert_eq!(bench.refusals("m/A1", repeat), [Refusal::Repeated]);
         }
     }
+}
+
+#[test]
+fn a_driver_that_has_forgotten_everything_takes_no_value_that_it_has_not_witnessed() {
+    let mut bench = load(&[&format!("{VOLTAGE}clock_error_s = 5")]).unwrap();
+    // Its date proves nothing, since it may have been in the future when it was published.
+    assert_eq!(bench.retained(&json!({"ts": NOON, "v": 210})), [Refusal::Retained]);
+    // A bridge sends its retained messages again as new ones. An earlier driver took dates up to 5 s ahead.
+    assert_eq!(bench.refusals("m/A1", json!({"ts": NOON - RUN + 4, "v": 210})), [Refusal::BeforeStart]);
+    assert_eq!(bench.told(), json!([]));
+    assert_eq!(bench.read("m/A1", json!({"ts": NOON - RUN + 5, "v": 200})), json!([["bus/b1", 9e3, {"pu": 1.0}]]));
+}
+
+#[test]
+fn a_withdrawal_that_was_missed_still_counts_and_makes_no_meter_look_slow() {
+    let mut bench = load(&[VOLTAGE]).unwrap();
+    assert_eq!(bench.retained(&json!({"ts": NOON - 86_400, "v": null})), []);
+    assert_eq!(bench.told(), json!([["bus/b1", 9e3, {"pu": null}]]));
+    bench.read("m/A1", json!({"ts": NOON - 2, "v": 200}));
+    assert_eq!(bench.retained(&json!({"ts": NOON - 3, "v": null})), [Refusal::Repeated]);
+    assert_eq!(bench.retained(&json!({"ts": NOON - 1, "v": null})), []);
+    assert_eq!(bench.told(), json!([["bus/b1", 1.0, {"pu": null}]]));
 }
 
 #[test]

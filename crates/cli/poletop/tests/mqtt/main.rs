@@ -17,6 +17,8 @@ const PROGRAM: &str = "
     output limit(inverter; kw: number) at inverter take min.
     failsafe limit(I, 0) if inverter(I, _).
     limit(I, 200 * V) if inverter(I, B), voltage(B, V).
+    input  brief(bus; pu: number)      at bus optional fresh 15 s.
+    limit(I, 200 * V) if inverter(I, B), brief(B, V).
 
     // Nothing gives this, but `status` speaks only of devices that the program reads.
     input tripped(inverter; on: number) at inverter optional.
@@ -64,7 +66,8 @@ fn a_reading_becomes_a_setpoint_through_restarts_and_only_while_its_timestamp_is
     rig.write("echo.rules", PROGRAM);
     let start_gateway = || rig.start(&["gateway", "cluster/gateways/g"]);
     let (broker, gateway) = (rig.start_broker(), start_gateway());
-    rig.publish("meters/A1/v", &measured(100.0, 190.0));
+    rig.publish("meters/A1/v", &measured(0.0, 190.0));
+    rig.publish("solar/i1", &measured(1_000.0, 2.5).replace("volts", "kw"));
     rig.publish("meters/A2/v", &measured(-3_600.0, 191.0));
     let _driver = rig.start(&["mqtt", "mqtt.toml"]);
     let _nodes = ["s1", "s2"].map(|name| rig.start(&["node", &format!("cluster/controllers/{name}/node.toml")]));
@@ -73,11 +76,13 @@ fn a_reading_becomes_a_setpoint_through_restarts_and_only_while_its_timestamp_is
     rig.await_log("in the future");
 
     // Once one inverter is controlled, the other would be too if its retained message counted.
-    let (nearly_stale, sent) = (measured(75.0, 202.0), poletop_drivers::now().as_secs_f64());
-    rig.publish("meters/A2/v", &nearly_stale);
-    second.await_limit(202.0, &[]);
+    rig.publish("meters/A2/v", &measured(0.0, 203.0));
+    second.await_limit(203.0, &[]);
+    let (brief, sent) = (measured(0.0, 202.0), poletop_drivers::now().as_secs_f64());
+    rig.publish("brief/A2", &brief);
+    second.await_limit(202.0, &[203.0]);
     let last_lease = std::iter::repeat_with(|| {
-        rig.publish("meters/A2/v", &nearly_stale);
+        rig.publish("brief/A2", &brief);
         second.next()
     });
     for line in last_lease.take_while(|line| line["value"] == 202.0) {
@@ -86,7 +91,7 @@ fn a_reading_becomes_a_setpoint_through_restarts_and_only_while_its_timestamp_is
 
     rig.publish("meters/A1/v", &measured(0.0, 210.0));
     first.await_limit(210.0, &[]);
-    rig.publish("meters/A1/v", &measured(30.0, 192.0));
+    rig.publish("meters/A1/v", &measured(10.0, 192.0));
     rig.publish("meters/A1/v", "{\"volts\": 193}");
     rig.await_log("it has no `ts`");
 
@@ -104,6 +109,7 @@ fn a_reading_becomes_a_setpoint_through_restarts_and_only_while_its_timestamp_is
     let mut first = Inverter::connect(&rig, "inverter/i1");
     first.await_limit(210.0, &[]);
     let _broker = rig.start_broker();
+    eventually("a second subscription", || (rig.read("log").matches("subscribed at").count() > 1).then_some(()));
     rig.publish("meters/A1/v", &measured(0.0, 204.0));
     first.await_limit(204.0, &[210.0]);
 }
@@ -114,9 +120,9 @@ fn a_huge_retained_message_keeps_no_other_from_being_read() {
     rig.configure(&format!("address = 'mqtt://{}'", rig.plain));
     let _broker = rig.start_broker();
     rig.publish("meters/A1/v", &" ".repeat(3 << 20));
-    rig.publish("meters/A2/v", &measured(0.0, 210.0));
     let _driver = rig.start(&["mqtt", "mqtt.toml", "--print"]);
     rig.await_log("more than 1 MiB");
+    rig.publish("meters/A2/v", &measured(0.0, 210.0));
     rig.await_log("bus/b2 voltage pu=1.05, ");
 }
 

@@ -21,6 +21,13 @@ time = "ts"
 columns.pu = { field = "volts", per = "nominal_v" }
 
 [[input]]
+name = "brief"
+table = "bus"
+topic = "brief/{serial}"
+time = "ts"
+columns.pu = { field = "volts", per = "nominal_v" }
+
+[[input]]
 name = "power"
 table = "inverter"
 id = "i1"

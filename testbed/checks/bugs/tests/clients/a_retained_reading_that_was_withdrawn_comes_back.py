@@ -1,5 +1,5 @@
 """A meter's retained MQTT message is followed by one that is not retained, whose bad quality withdraws the reading.
-When the driver restarts, the broker sends it the first again, and the reading is back, with its true age.
+When the driver restarted, the broker sent it the first again, and the reading was back, with its true age.
 
 With --without the second message is retained too.
 """
@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from rig.cluster import Cluster
-from rig.story import WITHOUT, main, needs, size, until, write
+from rig.story import WITHOUT, main, needs, until, write
 
 PROGRAM = """table  bus(id; controller)      at controller.
 input  voltage(bus; pu: number) at bus optional fresh 10 min.
@@ -51,14 +51,12 @@ def story(poletop):
     def is_shown():
         return "1.0625" in cluster.run("watch voltage --once").said
 
-    needs(lambda: publish("good", True), "the broker")
-    needs(is_shown, "the reading", gap=0.3)
+    needs(lambda: publish("good", True) and is_shown(), "the reading", gap=0.3)
     needs(lambda: publish("bad", WITHOUT), "the broker")
     needs(lambda: not is_shown(), "its withdrawal", gap=0.3)
     cluster.kill("driver")
     cluster.spawn("driver", "mqtt mqtt.toml")
     if until(is_shown, 8, 0.3):
-        size(1)
         yield "the withdrawn reading is back"
 
 
