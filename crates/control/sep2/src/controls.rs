@@ -4,6 +4,9 @@
 //! and supersedes the last. Controls are made only when the client polls, so that it is never shown one that was out of
 //! date before it asked. One control carries every output, and an output with no lease rides along at its fail-safe:
 //! clients disagree on what happens when overlapping controls have different outputs.
+//!
+//! Lists are in order of start, and then of the newest. So a leased control starts no later than any that is listed, which puts it first:
+//! a client that reads one short page cannot miss a stop.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +21,8 @@ const MOST_WITHDRAWN: usize = MOST_PERIODS + 12;
 const MOST_PAST: usize = 4;
 /// The standard's limit.
 const MOST_STAGGER_S: u16 = 3600;
+/// On either side of the present, since a duration has 32 bits.
+const LONGEST_S: i64 = i32::MAX as i64;
 
 #[derive(Debug, Default)]
 pub(crate) struct Controls {
@@ -60,8 +65,13 @@ impl Control {
         match self.withdrawn {
             Some(withdrawn) => withdrawn,
             None if now < self.period.start => (Status::Scheduled, self.created),
-            None => (Status::Active, self.created.max(self.period.start)),
+            None => (Status::Active, self.takes_effect()),
         }
+    }
+
+    /// Its start may be long before that.
+    pub(crate) fn takes_effect(&self) -> Time {
+        self.created.max(self.period.start)
     }
 
     pub(crate) fn duration_s(&self) -> i64 {
@@ -208,8 +218,7 @@ impl Controls {
         for setpoint in self.setpoints.values_mut().filter(|setpoint| end_of(setpoint) <= Some(needed)) {
             setpoint.lease = None;
         }
-        // A duration has 32 bits.
-        let end = self.setpoints.values().filter_map(end_of).min()?.min(now + i64::from(i32::MAX));
+        let end = self.setpoints.values().filter_map(end_of).min()?.min(now + LONGEST_S);
         let value_of = |setpoint: &Setpoint| setpoint.lease.map_or(setpoint.failsafe, |lease| lease.value);
         let values: Values = self.setpoints.iter().map(|(output, setpoint)| (*output, value_of(setpoint))).collect();
 
@@ -220,12 +229,9 @@ impl Controls {
             held.values == values && held.end <= end && !is_running_out && !is_worth_renewing
         };
         // It has begun by a slow clock too.
-        Some(self.granted.as_ref().filter(will_do).cloned().unwrap_or(Period {
-            start: now - error,
-            end,
-            stagger_s: 0,
-            values,
-        }))
+        let start = self.listed.iter().map(|control| control.period.start).fold(now - error, Time::min);
+        let start = start.max(now - LONGEST_S);
+        Some(self.granted.as_ref().filter(will_do).cloned().unwrap_or(Period { start, end, stagger_s: 0, values }))
     }
 
     /// Some clients ignore the mark, and find out for themselves what is superseded. So a control bears it only while a

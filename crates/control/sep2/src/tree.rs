@@ -208,9 +208,7 @@ impl Tree<'_> {
             Part::DefaultControl => self.default_control(w),
             Part::Controls | Part::ActiveControls => {
                 let all = controls.listed().iter().filter(|control| part == Part::Controls || self.is_active(control));
-                let mut chosen: Vec<_> = all.clone().filter(|control| control.period.start > page.after).collect();
-                // By the standard's order it would follow all that it has superseded, and a short page would miss even a stop.
-                chosen.sort_by_key(|control| !self.is_active(control));
+                let chosen: Vec<_> = all.clone().filter(|control| control.takes_effect() > page.after).collect();
                 list("DERControlList", None).write(w, all.count(), chosen.len(), |w, nth| self.control(w, chosen[nth]));
             }
             Part::Control(id) => {

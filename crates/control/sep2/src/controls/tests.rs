@@ -19,6 +19,8 @@ struct Habits {
     heeds_superseded: bool,
     takes_absence_for_cancelling: bool,
     responds: bool,
+    /// How many controls it reads.
+    page: usize,
 }
 
 struct Event {
@@ -50,7 +52,9 @@ impl Client {
 
     fn read(&mut self, server: &mut Controls, now: Time, rng: &mut fastrand::Rng) {
         self.default = server.failsafes();
-        for control in server.listed() {
+        let page = &server.listed()[..self.habits.page.min(server.listed().len())];
+        assert!(server.listed().is_sorted_by_key(|it| (it.period.start, -it.created)), "not the standard's order");
+        for control in page {
             match control.status(now).0 {
                 Status::Cancelled => self.end(control.id, 6),
                 Status::Superseded if self.habits.heeds_superseded => self.end(control.id, 7),
@@ -63,7 +67,7 @@ impl Client {
             }
         }
         if self.habits.takes_absence_for_cancelling {
-            self.events.retain(|id, _| server.listed().iter().any(|control| control.id == *id));
+            self.events.retain(|id, _| page.iter().any(|control| control.id == *id));
         }
         for (id, status) in self.unsent.drain(..).filter(|_| self.habits.responds) {
             server.respond(id, status);
@@ -121,7 +125,8 @@ fn cases() -> impl Strategy<Value = (Terms, Habits, u64)> {
     (1..20_u32, 0..5_u32, spare, any::<[bool; 3]>(), any::<u64>()).prop_flat_map(|(poll, error, spare, flags, seed)| {
         let [heeds_superseded, takes_absence_for_cancelling, responds] = flags;
         (-i64::from(error)..=error.into()).prop_map(move |clock_ahead_s| {
-            let habits = Habits { clock_ahead_s, heeds_superseded, takes_absence_for_cancelling, responds };
+            let habits =
+                Habits { clock_ahead_s, heeds_superseded, takes_absence_for_cancelling, responds, page: usize::MAX };
             (terms(poll, error, spare), habits, seed)
         })
     })
@@ -271,7 +276,7 @@ fn a_second_value_in_one_second_waits_for_the_next() {
         server.poll(now, &terms);
     }
     let made = server.listed().iter().map(|control| (control.created, control.period.values[&OUTPUTS[0]]));
-    assert_eq!(Vec::from_iter(made), [(BEGIN, 1), (BEGIN + 1, 3)]);
+    assert_eq!(Vec::from_iter(made), [(BEGIN + 1, 3), (BEGIN, 1)]);
 }
 
 #[test]
@@ -292,7 +297,31 @@ fn a_new_output_cancels_nothing() {
     server.write(OUTPUTS[1], Setpoint { version: 1, failsafe: 0, lease: None }).unwrap();
     renewed(&mut server, &terms, BEGIN + 1);
     let statuses = Vec::from_iter(server.listed().iter().map(|control| control.status(BEGIN + 1).0));
-    assert_eq!(statuses, [Status::Superseded, Status::Active]);
+    assert_eq!(statuses, [Status::Active, Status::Superseded]);
+}
+
+#[test]
+fn a_page_of_one_has_the_leased_control_whatever_rows_and_leases_came_before() {
+    let habits = Habits {
+        clock_ahead_s: 0,
+        heeds_superseded: true,
+        takes_absence_for_cancelling: false,
+        responds: false,
+        page: 1,
+    };
+    let (terms, mut server, mut writer) = (terms(1, 0, 3596), Controls::default(), Writer::default());
+    let (mut client, rng) = (Client::new(habits), &mut fastrand::Rng::with_seed(0));
+    let row = Period { start: BEGIN - 900, end: BEGIN + 900, stagger_s: 0, values: [(OUTPUTS[0], 1000)].into() };
+    server.set_schedule(vec![row]).unwrap();
+    server.poll(BEGIN - 1, &terms);
+    for now in BEGIN..BEGIN + 100 {
+        let is_leased = now % 7 != 0;
+        writer.version += 1;
+        writer.write(&mut server, OUTPUTS[0], if is_leased { now + 3600 } else { 0 });
+        server.poll(now, &terms);
+        client.read(&mut server, now, rng);
+        assert_eq!(client.values(now)[&OUTPUTS[0]] == writer.version, is_leased, "at {now}");
+    }
 }
 
 #[test]
@@ -304,7 +333,7 @@ fn a_client_that_never_responds_has_a_bounded_list() {
         server.poll(now, &terms);
     }
     assert_eq!((server.listed.len(), server.past.len()), (MOST_WITHDRAWN + 1, MOST_PAST));
-    assert_eq!(server.listed.last().unwrap().period.values[&OUTPUTS[0]], 1000);
+    assert_eq!(server.listed[0].period.values[&OUTPUTS[0]], 1000);
 }
 
 #[test]
@@ -325,8 +354,13 @@ fn an_older_version_and_an_unsound_schedule_are_refused() {
 /// The first output is leased at 5,000 and falls to 3,000, and the second at 4,000 and 2,000. The client polls only once.
 #[test]
 fn a_tighter_period_begins_on_time_under_a_lease_and_outlasts_it() {
-    let habits =
-        Habits { clock_ahead_s: 0, heeds_superseded: true, takes_absence_for_cancelling: true, responds: true };
+    let habits = Habits {
+        clock_ahead_s: 0,
+        heeds_superseded: true,
+        takes_absence_for_cancelling: true,
+        responds: true,
+        page: 9,
+    };
     let scheduled = |from| {
         let (mut server, mut client) = (Controls::default(), Client::new(habits));
         for (output, value) in OUTPUTS.into_iter().zip([5000, 4000]) {
