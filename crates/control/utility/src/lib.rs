@@ -12,6 +12,7 @@
 //! is still the cluster's server.
 
 mod config;
+mod declared;
 mod directory;
 mod driver;
 mod pool;

@@ -117,6 +117,7 @@ impl Pool {
         let memory = Memory::open(&config.data, disk.clone(), now());
         let driver = |waker| Ok(Rooftops::new(self.shared.clone(), name.clone(), waker, memory));
         let mut daemon = Daemon::start_with(&config, folder, disk, driver)?;
+        daemon.parts().0.keep_every_input();
         let (stopper, inbox, signs) = (daemon.stopper(), daemon.parts().1.inbox(), Arc::<Signs>::default());
         let _inside = self.runtime().enter();
         // SAFETY: a daemon opens its socket as it starts, and keeps it until it is dropped. `drive` never swaps it for another.

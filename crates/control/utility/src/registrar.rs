@@ -1,6 +1,6 @@
-//! All the server's business with the keepers, on one thread: its seat, the grid model, and what clients have enrolled.
+//! All the server's business with the keepers, on one thread: its seat, the grid model, the programs' inputs, and what clients have enrolled.
 //!
-//! It reads the end of the history each second, and fetches the model or the facts again only after a change that could touch them.
+//! It reads the end of the history each second, and fetches each of those again only after a change that could touch it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -15,6 +15,7 @@ use poletop_operator::{Change, Client, Outcome};
 use poletop_sep2::{Enrolment, Lfdi, Unsaved};
 
 use crate::config::Registration;
+use crate::declared::Declared;
 use crate::directory::{Directory, Enrolled};
 use crate::seat::{self, Claim, Replaced, Seat};
 use crate::shared::{Request, Shared, locked};
@@ -58,10 +59,11 @@ pub struct Registrar {
 struct Stale {
     facts: bool,
     model: bool,
+    programs: bool,
 }
 
 impl Stale {
-    const ALL: Stale = Stale { facts: true, model: true };
+    const ALL: Stale = Stale { facts: true, model: true, programs: true };
 }
 
 impl Registrar {
@@ -158,6 +160,10 @@ impl Registrar {
             self.fetch_model()?;
             self.stale.model = false;
         }
+        if self.stale.programs {
+            *locked(&self.shared.declared) = Arc::new(Declared::by(self.client.programs()?));
+            self.stale.programs = false;
+        }
         Ok(())
     }
 
@@ -168,9 +174,12 @@ impl Registrar {
                 self.stale.facts |= [seat::FACT, REGISTERED, NMI].contains(&&*relation);
             }
             Ok(Change::Deploy { grid: Some(_), .. } | Change::PatchGrid { .. } | Change::Rollback { .. }) => {
-                self.stale.model = true;
+                (self.stale.model, self.stale.programs) = (true, true);
             }
             Ok(Change::Restore { .. }) => (self.stale, self.may_be_restored) = (Stale::ALL, true),
+            Ok(Change::Deploy { .. } | Change::Remove { .. } | Change::Shadow { .. } | Change::Promote { .. }) => {
+                self.stale.programs = true;
+            }
             Ok(_) => {}
             // The keepers did it by themselves, as they end a row that was put for a while.
             Err(_) => self.stale.facts |= self.has_timed_rows,

@@ -8,6 +8,7 @@ use poletop_sep2::{Clock, Enrolment, Lfdi, Report, Server, Unsaved, Utility};
 use tokio::sync::oneshot;
 
 use crate::config::Config;
+use crate::declared::Declared;
 use crate::directory::Directory;
 use crate::tenure::Tenure;
 
@@ -20,6 +21,7 @@ pub struct Shared {
     pub config: Mutex<Config>,
     /// It is replaced only under the fleet's lock, so whoever holds that sees the two agree.
     pub directory: Mutex<Arc<Directory>>,
+    pub declared: Mutex<Arc<Declared>>,
     /// By the name of each gateway that is running.
     pub inboxes: Mutex<HashMap<Arc<str>, Arc<Inbox>>>,
 }
@@ -45,8 +47,8 @@ impl Shared {
     pub fn new(config: Config) -> Shared {
         // That clock keeps step with the calendar, as clients' do, and no step of the calendar moves it.
         let server = Server::new(Clock::new(poletop_drivers::now));
-        let (directory, inboxes) = (Mutex::default(), Mutex::default());
-        Shared { server, tenure: Tenure::new(), config: Mutex::new(config), directory, inboxes }
+        let (directory, declared, inboxes) = Default::default();
+        Shared { server, tenure: Tenure::new(), config: Mutex::new(config), directory, declared, inboxes }
     }
 
     pub fn configure(&self, config: Config) -> anyhow::Result<()> {

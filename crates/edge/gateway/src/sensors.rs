@@ -53,6 +53,8 @@ impl Calendar {
 
 pub struct Sensors {
     sensors: Vec<Sensor>,
+    /// [`MOST_SENSORS`], unless the driver needs no bound.
+    pub room: usize,
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
     /// The inputs of the newest assignment. One that has a range comes with its columns and their ranges.
     assigned: FxHashMap<(DeviceName, Arc<str>), Declared>,
@@ -107,6 +109,7 @@ impl Sensors {
     pub fn new(now: Instant) -> Sensors {
         Sensors {
             sensors: Vec::new(),
+            room: MOST_SENSORS,
             ids: FxHashMap::default(),
             assigned: FxHashMap::default(),
             shelf_lives: FxHashMap::default(),
@@ -123,7 +126,7 @@ impl Sensors {
     pub fn follow(&mut self, duties: &[Duty], now: Instant) {
         self.follow_shelf_lives(duties);
         let inputs = duties.iter().flat_map(|duty| duty.inputs.iter());
-        let listening_since = if self.sensors.len() < MOST_SENSORS { self.started } else { now };
+        let listening_since = if self.sensors.len() < self.room { self.started } else { now };
         let until = listening_since + SLOW_READING_LIFE;
         let keys = inputs.map(|input| (input.device.clone(), input.known_name().clone()));
         self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
@@ -195,7 +198,7 @@ impl Sensors {
 
     pub fn has_room_for(&self, device: &DeviceName, input: &Arc<str>) -> bool {
         let is_wanted = |key| self.ids.contains_key(&key) || self.assigned.contains_key(&key);
-        self.sensors.len() < MOST_SENSORS || is_wanted((device.clone(), input.clone()))
+        self.sensors.len() < self.room || is_wanted((device.clone(), input.clone()))
     }
 
     pub fn let_stand_in(&mut self, id: SensorId) {

@@ -9,6 +9,7 @@ mod home;
 mod relay;
 mod rig;
 
+use client::NS;
 use home::{Home, unix_s};
 use nix::sys::signal::Signal;
 use poletop_sep2::Lfdi;
@@ -74,6 +75,33 @@ fn operators_are_shown_a_power_that_no_rule_reads_and_told_of_a_home_that_export
     }
     let status = eventually(|| Some(rig.says("status")).filter(|status| status.contains("DISOBEYS")));
     assert!(!status.contains("TOO SLOW"), "{status}");
+}
+
+#[test]
+fn a_large_gateway_shows_every_input_that_is_declared_and_not_read_for_as_long_as_it_is_fresh() {
+    const HOMES: u16 = 400;
+    let (aggregator, lfdi) = (Home::new(), |nth: u16| Lfdi(*nth.to_be_bytes().repeat(10).first_chunk().unwrap()));
+    let rows = String::from_iter((1..=HOMES).map(|nth| format!("h{nth},{},{}\n", lfdi(nth), aggregator.lfdi)));
+    let mut rig = Rig::start(&[], &format!("id,sep2,aggregator\n{rows}"), 300);
+    rig.write("cluster/sep2/sep2.toml", "listen = '127.0.0.1:0'\ntrust_clock = true\nregistration = 'out-of-band'");
+    let aggregator = aggregator.at(rig.serve("sep2").unwrap());
+
+    // That is twelve posts ago, and there are over 1,024 inputs in all.
+    let then = unix_s() - 3_600;
+    let field = |name, value| format!("<{name}><dateTime>{then}</dateTime><value>{value}</value></{name}>");
+    let [connected, mode, charge] =
+        [field("genConnectStatus", "07"), field("operationalModeStatus", "2"), field("stateOfChargeStatus", "5500")];
+    let status = format!("<DERStatus {NS}>{connected}{mode}<readingTime>{then}</readingTime>{charge}</DERStatus>");
+    for home in (1..=HOMES).map(|nth| Home { lfdi: lfdi(nth), ..aggregator.clone() }) {
+        eventually(|| home.ask("PUT", "der/1/ders", &status).ok().filter(|answer| answer.status == 204));
+    }
+    let inputs = [("connected", "on"), ("mode", "code"), ("charge", "soc")];
+    let declare = |(name, column)| format!("input {name}(home; {column}: number) at home optional fresh 2 h.");
+    rig.write_program(300, &inputs.map(declare).concat());
+    rig.run("deploy homes.rules --yes --timeout 90s");
+    for (name, _) in inputs {
+        eventually(|| rig.client().rows(name, &[]).ok().filter(|it| it.table.rows.len() == usize::from(HOMES)));
+    }
 }
 
 #[test]

@@ -20,14 +20,13 @@ use poletop_sep2::{Clock, Time};
 
 pub use self::memory::Memory;
 use self::rooftop::Rooftop;
+use crate::declared::Declared;
 use crate::directory::Directory;
 use crate::shared::{Inbox, Shared, locked};
 use crate::tenure::Canvass;
 
 /// A device that has just been listed may be in an assignment that is on its way.
 const DELIVERY: Duration = Duration::from_secs(5);
-/// A gateway keeps 1,024 readings that no program reads, and a device has eleven.
-const MOST_WITH_EVERY_INPUT: usize = 80;
 
 pub struct Rooftops {
     shared: Arc<Shared>,
@@ -35,6 +34,7 @@ pub struct Rooftops {
     inbox: Arc<Inbox>,
     canvass: Canvass,
     directory: Arc<Directory>,
+    declared: Arc<Declared>,
     /// Those that the directory gives it, and any other that it has yet to let go of.
     devices: BTreeMap<DeviceName, Rooftop>,
     /// Those of which the fleet has yet to be told something.
@@ -112,6 +112,7 @@ impl Rooftops {
             name,
             inbox: Arc::new(Inbox { reports: Mutex::default(), waker }),
             directory: Arc::default(),
+            declared: Arc::default(),
             devices: BTreeMap::new(),
             changed: BTreeSet::new(),
             let_go: Vec::new(),
@@ -173,9 +174,20 @@ impl Rooftops {
     fn follow_the_assignment(&mut self, gateway: &mut Gateway) {
         if let Some(assignment) = gateway.assignment().filter(|it| Some(it.revision) != self.work.revision) {
             self.work = Work::of(assignment);
-            let has_room = self.devices.len() <= MOST_WITH_EVERY_INPUT;
-            self.devices.values_mut().for_each(|it| it.offer_samples(&self.work.inputs, has_room, gateway));
+            self.offer_samples_anew(gateway);
         }
+    }
+
+    fn follow_the_declarations(&mut self, gateway: &mut Gateway) {
+        let declared = locked(&self.shared.declared).clone();
+        if std::mem::replace(&mut self.declared, declared) != self.declared {
+            self.offer_samples_anew(gateway);
+        }
+    }
+
+    fn offer_samples_anew(&mut self, gateway: &mut Gateway) {
+        let wanted = (&self.work.inputs, &*self.declared);
+        self.devices.values_mut().for_each(|it| it.offer_samples(wanted, true, gateway));
     }
 
     fn publish(&mut self, gateway: &mut Gateway) {
@@ -240,11 +252,10 @@ impl Driver for Rooftops {
         self.follow_the_directory(self.shared.directory(), gateway);
         self.follow_the_assignment(gateway);
         let moment = Moment::now(self.shared.server.clock());
-        let has_room = self.devices.len() <= MOST_WITH_EVERY_INPUT;
         for (device, report) in reports {
             if let Some(rooftop) = self.directory.by_lfdi.get(&device).and_then(|it| self.devices.get_mut(&it.name)) {
                 rooftop.hear(report, moment);
-                rooftop.offer_samples(&self.work.inputs, has_room, gateway);
+                rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
             }
         }
     }
@@ -266,6 +277,7 @@ impl Driver for Rooftops {
 
     fn do_chores(&mut self, gateway: &mut Gateway) {
         self.follow_the_directory(self.shared.directory(), gateway);
+        self.follow_the_declarations(gateway);
         self.canvass.ask(&self.shared.tenure, gateway, !self.devices.is_empty(), now());
         self.renew_leases(gateway);
         let (moment, ahead_s) = (Moment::now(self.shared.server.clock()), locked(&self.shared.config).ahead_s);

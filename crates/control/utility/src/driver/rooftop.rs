@@ -8,13 +8,14 @@ use poletop_gateway::{Gateway, Instant};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::schedule::Row;
-use poletop_plan::vocabulary::{POWER, VOLTAGE};
+use poletop_plan::vocabulary::VOLTAGE;
 use poletop_protocol::report::{Trouble, TroubleKind};
 use poletop_sep2::{Fleet, Lfdi, Report, Time};
 
 use super::port::{Contact, Port};
 use super::telemetry::{Stored, Telemetry};
 use super::{Moment, ahead};
+use crate::declared::Declared;
 use crate::directory::Listed;
 
 type Inputs = HashSet<(DeviceName, Arc<str>)>;
@@ -131,18 +132,19 @@ impl Rooftop {
         }
     }
 
-    /// The history takes each device's power and voltage. In a large gateway the rest would crowd those out, unless a program reads them.
-    pub fn offer_samples(&mut self, read: &Inputs, has_room_for_all: bool, gateway: &mut Gateway) {
+    /// Gives the gateway each new sample that anyone can ask for. If the programs `have_changed`, so may the lives of the others.
+    pub fn offer_samples(&mut self, (read, declared): (&Inputs, &Declared), have_changed: bool, gateway: &mut Gateway) {
         let Some(row) = self.listed.as_ref().map(|it| &it.row) else { return };
         // An average is a whole period old when it comes, and the next may be half a period late.
         let oldest = Duration::from_secs((row.post_s * 5 / 2 + 2 * row.clock_error_s + 1).into());
-        for sample in self.telemetry.samples.iter_mut().filter(|it| !it.is_offered) {
+        for sample in self.telemetry.samples.iter_mut().filter(|it| have_changed || !it.is_offered) {
             let name = (self.name.clone(), sample.input.name.clone());
-            if (has_room_for_all || [POWER, VOLTAGE].contains(&&*name.1) || read.contains(&name))
-                && let Some(sensor) = gateway.slow_sensor(&name, &sample.input.columns, oldest)
+            // An assignment can come before the keepers' word of its program.
+            if let Some(fresh) = declared.fresh(&name.1).or_else(|| read.contains(&name).then_some(oldest))
+                && let Some(sensor) = gateway.slow_sensor(&name, &sample.input.columns, oldest.max(fresh))
+                && !std::mem::replace(&mut sample.is_offered, true)
             {
                 gateway.handle_sample_within(sensor, sample.taken..=sample.arrived, &sample.values);
-                sample.is_offered = true;
             }
         }
     }
