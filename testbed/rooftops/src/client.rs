@@ -6,12 +6,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
-use hyper::{Method, StatusCode};
-use poletop_sep2::Lfdi;
-use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256};
-use rustls::client::ResolvesClientCert;
-use rustls::pki_types::PrivateKeyDer;
-use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use poletop_sep2::tls::Identity;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep_until};
 
@@ -31,7 +26,7 @@ pub struct Client {
     number: u32,
     pub lfdi: String,
     sfdi: u64,
-    identity: Arc<dyn ResolvesClientCert>,
+    identity: Identity,
     places: Option<Places>,
     /// Where each of its points is, once the server has it.
     points: [Option<String>; POINTS.len()],
@@ -53,15 +48,12 @@ fn unix_s() -> f64 {
 }
 
 impl Client {
-    pub fn new(number: u32, fleet: Arc<Fleet>) -> Result<Client> {
-        let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
-        let certificate = CertificateParams::default().self_signed(&key)?.der().clone();
-        let (lfdi, key) = (Lfdi::of_certificate(&certificate), PrivateKeyDer::Pkcs8(key.serialize_der().into()));
-        let key = fleet.tls.crypto_provider().key_provider.load_private_key(key)?;
-        let identity = Arc::new(SingleCertAndKey::from(CertifiedKey::new(vec![certificate], key)));
+    pub fn new(number: u32, fleet: Arc<Fleet>) -> Client {
+        let identity = poletop_rooftops::identity();
+        let lfdi = poletop_rooftops::lfdi(&identity);
         let (places, points, known, controlled_until) = Default::default();
         let (sfdi, lfdi) = (lfdi.sfdi(), lfdi.to_string());
-        Ok(Client { fleet, number, lfdi, sfdi, identity, places, points, known, controlled_until })
+        Client { fleet, number, lfdi, sfdi, identity, places, points, known, controlled_until }
     }
 
     /// A poll is due at a fixed rate, however long the last one took.
@@ -89,8 +81,9 @@ impl Client {
     }
 
     async fn visit(&mut self, server: SocketAddr, due: Instant, is_to_post: bool) -> Result<()> {
-        let (fleet, own) = (self.fleet.clone(), (self.number, self.identity.clone()));
-        let mut connection = Connection::open(fleet.clone(), server, own.clone(), due).await?;
+        let (fleet, identity) = (self.fleet.clone(), self.identity.clone());
+        let own = (self.number, &identity);
+        let mut connection = Connection::open(fleet.clone(), server, own, due).await?;
         // After a failure it begins again from the root.
         let places = match self.places.take().filter(|_| !is_to_post) {
             Some(places) => places,
@@ -177,13 +170,13 @@ impl Client {
                 }
             };
             let readings = documents::readings(&self.lfdi, point, period_s, now);
-            let answer = connection.ask(Method::POST, &place, readings).await?;
+            let answer = connection.ask("POST", &place, &readings).await?;
             // A server that has restarted has forgotten the point.
-            if answer.status != StatusCode::NOT_FOUND {
+            if answer.status != 404 {
                 *known = answer.success().map(|_| Some(place))?;
             }
         }
-        connection.ask(Method::PUT, &places.status, documents::status(now)).await?.success()?;
+        connection.ask("PUT", &places.status, &documents::status(now)).await?.success()?;
         self.count("posts");
         Ok(())
     }

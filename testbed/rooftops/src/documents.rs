@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use poletop_rooftops::NS;
 use roxmltree::{Document, Node};
 use serde::Serialize;
 
-const NS: &str = r#"xmlns="urn:ieee:std:2030.5:ns""#;
 pub const ACTIVE: u8 = 1;
 pub const SUPERSEDED: u8 = 4;
 

@@ -1,4 +1,4 @@
-//! Plays a fleet of IEEE 2030.5 clients, for `testbed/checks/sep2`. It shares only the cipher and the LFDI with the server.
+//! Plays a fleet of IEEE 2030.5 clients, for `testbed/checks/sep2`.
 //!
 //! It makes a key for each client, and prints their LFDIs as one line of JSON. It then obeys its standard input until that ends:
 //! `servers ADDRESS...` says where the clients are to go, `join COUNT SECONDS` starts so many at random over so long, and `report`
@@ -43,7 +43,6 @@ struct Options {
 /// What all the clients share.
 struct Fleet {
     options: Options,
-    tls: rustls::ClientConfig,
     /// A client tries them in turn, as it would while its name service is out of date.
     servers: RwLock<Vec<SocketAddr>>,
     tally: Mutex<Tally>,
@@ -59,9 +58,9 @@ fn main() -> Result<()> {
     rlimit::increase_nofile_limit(u64::MAX)?;
     let record = options.record.as_ref().map(File::create).transpose()?.map(|file| LineWriter::new(file).into());
     let (servers, tally) = Default::default();
-    let fleet = Arc::new(Fleet { options, tls: connection::settings()?, servers, tally, record });
+    let fleet = Arc::new(Fleet { options, servers, tally, record });
     let new = |number| Client::new(number, fleet.clone());
-    let clients = (0..fleet.options.clients).into_par_iter().map(new).collect::<Result<Vec<_>>>()?;
+    let clients: Vec<_> = (0..fleet.options.clients).into_par_iter().map(new).collect();
     println!("{}", serde_json::to_string(&Vec::from_iter(clients.iter().map(|client| &client.lfdi)))?);
 
     let mut waiting = clients.into_iter();

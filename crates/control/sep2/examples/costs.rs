@@ -33,7 +33,7 @@ fn write(rig: &Rig, device: Lfdi, value: u32) {
 
 /// Has each client do one thing, `rounds` times.
 fn count(rig: &Rig, name: &str, rounds: u32, clients: &mut [(Client, Lfdi)], act: impl Fn(&mut Client, Lfdi)) {
-    let bytes = |clients: &[(Client, Lfdi)]| clients.iter().map(|(client, _)| client.0.get_ref().sock.1).sum::<usize>();
+    let bytes = |clients: &[(Client, Lfdi)]| clients.iter().map(|(client, _)| client.stream.sock.1).sum::<usize>();
     let (before, sent, times) = (cpu(rig), bytes(clients), CLIENTS as u32 * rounds);
     (0..rounds).for_each(|_| clients.iter_mut().for_each(|(client, lfdi)| act(client, *lfdi)));
     println!("{name:34} {:7.1?} {:6} B", (cpu(rig) - before) / times, (bytes(clients) - sent) / times as usize);

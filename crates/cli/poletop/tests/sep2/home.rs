@@ -4,10 +4,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::SystemTime;
 
+use poletop_rooftops::{self as client, Answer, Client, NS};
 use poletop_sep2::Lfdi;
 use poletop_sep2::tls::{self, Identity};
 
-use crate::client::{self, Answer, Client, NS};
 use crate::rig::eventually;
 
 #[derive(Clone)]

@@ -1,17 +1,14 @@
 //! `poletop sep2` on a real cluster, judged by what its clients are served.
 
-#[allow(dead_code, reason = "the protocol's own tests use the rest")]
-#[path = "../../../../control/sep2/tests/clients/client.rs"]
-mod client;
 mod home;
 #[allow(dead_code, reason = "the SunSpec tests use the rest")]
 #[path = "../sunspec/relay.rs"]
 mod relay;
 mod rig;
 
-use client::NS;
 use home::{Home, unix_s};
 use nix::sys::signal::Signal;
+use poletop_rooftops::NS;
 use poletop_sep2::Lfdi;
 use rig::{KEEPERS, Rig, eventually};
 

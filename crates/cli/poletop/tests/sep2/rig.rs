@@ -11,10 +11,10 @@ use std::time::{Duration, Instant};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use poletop_edge::{Config, gateway};
+use poletop_rooftops::certificate_and_key;
 use poletop_trust::Profile;
 use serde_json::Value;
 
-use crate::client::certificate_and_key;
 use crate::relay::Relay;
 
 /// Only a failing test ever waits this long.

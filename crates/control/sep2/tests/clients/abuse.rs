@@ -101,7 +101,7 @@ fn a_record_that_was_changed_on_the_way_ends_the_connection() {
     for place in [Some(5), Some(20), Some(40), None] {
         let mut client = rig.connect(&identity);
         assert_eq!(client.get("/tm").status, 200);
-        let (stream, mut record) = (client.0.get_mut(), Vec::new());
+        let (stream, mut record) = (&mut client.stream, Vec::new());
         stream.conn.writer().write_all(b"GET /tm HTTP/1.1\r\n\r\n").unwrap();
         stream.conn.write_tls(&mut record).unwrap();
         match place {

@@ -19,7 +19,7 @@ fn only_tls_1_2_with_ccm8_is_spoken() {
     usual.cipher_suites.extend(&tls::provider().cipher_suites);
     let mut client = rig.connect_with(Some(&identity), Arc::new(usual));
     assert_eq!(client.get("/dcap").status, 200);
-    let suite = client.0.get_ref().conn.negotiated_cipher_suite().unwrap();
+    let suite = client.stream.conn.negotiated_cipher_suite().unwrap();
     assert_eq!((u16::from(suite.suite()), suite.version()), (0xC0AE, &rustls::version::TLS12));
 }
 

@@ -1,13 +1,10 @@
 //! A real server on loopback, and an owner that waits to be told.
 
-#[path = "client.rs"]
-mod client;
-
 use std::net::{SocketAddr, TcpStream};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-pub use client::*;
+pub use poletop_rooftops::*;
 use poletop_sep2::tls::Identity;
 use poletop_sep2::*;
 use rustix::time::{ClockId, clock_gettime};
