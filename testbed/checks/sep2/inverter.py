@@ -1,19 +1,21 @@
-"""inverter.py POLETOP FOLDER: a real py20305 is enrolled, limited, stopped, and left on its default when the cluster dies."""
+"""inverter.py POLETOP FOLDER: a real py20305 is enrolled, limited, heard, stopped, and left on its default when the cluster dies."""
 
 import itertools
 import json
 import re
+import ssl
 import subprocess
 import sys
 import time
 from datetime import datetime
+from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 from certificates import Authority, Issued
 from cluster import Cluster, two_controllers, wait_until
 
 # py20305 polls no faster. The lease is the shortest that is allowed with that, so each poll brings a renewal.
-TERMS = {"poll_s": 10, "post_s": 10, "clock_error_s": 2}
+TERMS = {"poll_s": 10, "post_s": 10, "clock_error_s": 2, "nominal_v": 240}
 LEASE_S = 26
 FAILSAFE, FIRST, SECOND = 1500, 3000, 2000
 PIN = 111115
@@ -24,6 +26,11 @@ output export_limit(home; kw: number) at home take min stop 0.
 failsafe export_limit(H, {FAILSAFE / 1000}) if home(H, _).
 export_limit(H, Kw) if order(H, Kw).
 """
+# What its demonstration device reports: two readings, two fields of its status, and one of its settings.
+INPUTS = {"power": ("kw", 10), "voltage": ("pu", 1), "mode": ("code", 1), "faults": ("bits", 1), "rating": ("kw", 10)}
+DECLARATIONS = "".join(
+    f"input {name}(home; {column}: number) at home optional fresh 10 min.\n" for name, (column, _) in INPUTS.items()
+)
 
 
 class Inverter:
@@ -54,23 +61,60 @@ class Inverter:
         return sum(limit == watts for _, limit in self.limits())
 
 
+def shows_every_input(cluster: Cluster) -> bool:
+    def value(name: str) -> float | None:
+        rows = json.loads(cluster.run("watch", name, "--once", "--json", exits=range(5)) or "{}").get("table", {}).get("rows")
+        return float(rows[0][1]) if rows else None
+
+    return all(value(name) == expected for name, (_, expected) in INPUTS.items())
+
+
+def has_its_capability(address: str, own: Issued) -> bool:
+    """No input is made of that, so it is read back as the client would read it."""
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    tls.set_ciphers("ECDHE-ECDSA-AES128-CCM8")
+    tls.load_cert_chain(own.certificate, own.key)
+    link = HTTPSConnection(address, context=tls, timeout=20)
+    try:
+        link.request("GET", f"/edev/{own.lfdi}/der/1/dercap")
+        return b"<rtgMaxW>" in link.getresponse().read()
+    except (OSError, HTTPException):
+        return False
+    finally:
+        link.close()
+
+
+def has_responded_to_the_stop(cluster: Cluster) -> bool:
+    """Only its response that it has started a control with the stop's value takes it past `sent`, unless it refuses."""
+    shown = cluster.run("overrides", "stop", "--json", exits=range(5))
+    standings = json.loads(shown)["overrides"][0]["confirmations"]["standings"] if shown else {}
+    # It goes on reporting 10 kW.
+    return standings.get("home/h1") in ("acknowledged", "contradicted")
+
+
 def main(poletop: Path, folder: Path) -> None:
     authority = Authority(folder)
     own, server = authority.issue("inverter"), authority.issue("server")
     home = {"id": "h1", "controller": "s1", "sep2": own.lfdi, **TERMS}
-    (folder / "order.rules").write_text(PROGRAM)
+    (folder / "order.rules").write_text(PROGRAM + DECLARATIONS)
     with Cluster(poletop, folder, {"controller": two_controllers(), "home": [home]}) as cluster:
         cluster.install(server.certificate, server.key)
         cluster.start_controllers()
         cluster.deploy(folder / "order.rules")
-        inverter = Inverter(folder, f"https://{cluster.start_server()}", own, authority.root)
+        address = cluster.start_server()
+        inverter = Inverter(folder, f"https://{address}", own, authority.root)
         try:
             cluster.run("put", "order", "home=h1", f"kw={FIRST / 1000}", "--no-wait")
             wait_until("a limit, and two renewals", lambda: inverter.count(FIRST) >= 3)
             assert own.lfdi in cluster.run("facts")
+            wait_until("its readings, status and settings", lambda: shows_every_input(cluster))
+            wait_until("its capability", lambda: has_its_capability(address, own))
             # It cannot be confirmed before the client's next poll and post.
             cluster.run("stop", exits=(0, 4))
             wait_until("the stop", lambda: inverter.count(0))
+            wait_until("its response", lambda: has_responded_to_the_stop(cluster))
+            assert "rejected its control" not in cluster.run("why", "h1", exits=range(5))
             cluster.run("put", "order", "home=h1", f"kw={SECOND / 1000}", "--no-wait")
             cluster.run("lift", "stop")
             wait_until("the second limit", lambda: inverter.count(SECOND))
