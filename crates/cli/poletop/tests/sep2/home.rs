@@ -21,6 +21,7 @@ pub struct Home {
 #[derive(Debug)]
 pub struct Control {
     pub mrid: String,
+    pub created: i64,
     pub start: i64,
     pub end: i64,
     pub export_w: u32,
@@ -69,11 +70,12 @@ impl Home {
 
     pub fn controls(&self) -> Option<Vec<Control>> {
         let list = self.get("derp/1/derc?l=255")?;
-        let [mrids, statuses, starts, lengths, watts] =
-            ["mRID", "currentStatus", "start", "duration", "value"].map(|it| list.all(it));
+        let [mrids, created, statuses, starts, lengths, watts] =
+            ["mRID", "creationTime", "currentStatus", "start", "duration", "value"].map(|it| list.all(it));
         let control = |at: usize| {
             let (start, length): (i64, i64) = (starts[at].parse().unwrap(), lengths[at].parse().unwrap());
-            Control { mrid: mrids[at].clone(), start, end: start + length, export_w: watts[at].parse().unwrap() }
+            let (created, export_w) = (created[at].parse().unwrap(), watts[at].parse().unwrap());
+            Control { mrid: mrids[at].clone(), created, start, end: start + length, export_w }
         };
         Some((0..mrids.len()).filter(|&at| ["0", "1"].contains(&&*statuses[at])).map(control).collect())
     }

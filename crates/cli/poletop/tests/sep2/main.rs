@@ -182,7 +182,7 @@ fn a_server_that_reaches_its_hosts_and_no_keeper_serves_until_it_is_replaced() {
     let first = home.wait_for(5_000);
     rig.hide_the_keepers_from("sep2");
     eventually(|| rig.log_of("sep2").contains("cannot follow the keepers").then_some(()));
-    eventually(|| home.running().filter(|control| control.start > first.end));
+    eventually(|| home.running().filter(|control| control.created > first.end));
 
     let moved = home.at(rig.serve("spare").unwrap());
     moved.wait_for(5_000);
