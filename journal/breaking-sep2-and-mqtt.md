@@ -16,10 +16,10 @@ Rank 1 is a wrong value or lost data, rank 2 a needless fail-safe or a false dis
 | 2 | A schedule's row was not published once the lease overlapped its start, even by a second. The device was up to a poll late, and would have missed the whole row if the cluster had died. | Fixed |
 | 2 | Under a lease of 60 s, revoking a gateway failed the others of its scope safe for 48 s. Killing it cost them nothing. This was so for any kind of gateway. | Fixed, with a story |
 | 2 | For a home that `export_limit` held back, `why --at` said that it "was free to produce", and `report` put 80% of the loss under `unknown`. | Fixed |
-| 2 | `watch` showed no rows of an input that no rule read, but for `voltage` and `power`. | Fixed for gateways of up to 80 devices. An open story has the rest. |
+| 2 | `watch` showed no rows of an input that no rule read, but for `voltage` and `power`. | Fixed, [at last for any gateway](sep2-on-the-cluster.md#inputs-that-no-rule-reads) |
 | 2 | Superseded controls are listed first until their leases end: 55 of them after a minute of changes. A GET with no `l`, or a subscription with a limit of 1, showed only those, even under a stop. | Fixed: the control in force is listed first |
 | 2 | A home that made 0 kW of a possible 2, under limits of 3 and 5 kW, had its loss charged to the program. | Open, with no test. See below. |
-| 2 | A retained MQTT reading that had been withdrawn came back when the driver restarted. One that had been refused as future-dated was taken later. | An open story has the first, and the page has both. |
+| 2 | A retained MQTT reading that had been withdrawn came back when the driver restarted. One that had been refused as future-dated was taken later. | [Fixed](mqtt.md#what-a-restart-forgets) |
 | 3 | Readings in a `MirrorReadingSet` got 201 and were dropped. A battery with only `storConnectStatus` counted as disconnected. A limit of -1 kW was served as 0, and shown as -1. | Fixed. The last is now shown as unwritten. |
 | 3 | MQTT payloads with a byte order mark, or a NUL at the end, were refused. | Fixed |
 | 3 | The MQTT driver did not say why it could not read a `gateway.toml`. | Said to be fixed, and not tried again. |

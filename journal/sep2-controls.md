@@ -22,8 +22,8 @@ that. So a control is renewed as seldom as is safe: when it would not survive on
 
 - **Controls are made when the client polls,** and not when a lease is written. A write costs one insertion, and the list never has a control that was out of date before anyone could read it.
   By its source, `py20305` ignores the status *superseded* and runs a list in order, so it would apply each of those for a moment.
-- **The control in force is listed first,** against the standard's order by start. It was behind all that it had superseded, so a client that read one short page missed even a stop.
-- **A control ends `clock_error_s` before its lease, and starts that long ago.** A slow clock would hold it too long, and would wait for the new one after dropping the old.
+- **A leased control starts no later than any that is listed,** which [puts it first](#the-order-of-the-list).
+- **A control ends `clock_error_s` before its lease, and starts at least that long ago.** A slow clock would hold it too long, and would wait for the new one after dropping the old.
 - **A leased control has no randomisation.** Polls are spread already. A period of a schedule may have some, and is shortened by as much, so that the latest start still ends in time.
 - **At most one decision a second.** Clients order controls by `creationTime`, in whole seconds. Dating them ahead would make a restarted server's controls lose to the old one's.
 - **One control has all of a device's outputs.** `py20305` takes any two controls of CSIP-AUS limits to supersede each other, whichever limits they have. An output with no lease rides along at its fail-safe.
@@ -31,6 +31,20 @@ that. So a control is renewed as seldom as is safe: when it would not survive on
 - **The shortest lease is 2 × (poll + clock error + 1 s),** which is 132 s for a minute and 5 s. It leaves no gap if a lease is never more than half a poll old, and no poll is more than half a poll late.
 - **A withdrawn control stays listed until it ends, or until the client says that it has dropped it.** The standard would keep it to its end. Only this client can read the list, and under a lease of an hour it would otherwise read 60 dead controls each minute.
 - **An mRID is a digest of the content and of the device.** A server with an empty disk repeats none with other content, and can tell a late response to its predecessor's control from one to nonsense.
+
+## The order of the list
+
+The standard lists controls by start, and those with one start by the newest creation. Each renewal used to start just before it was made, so it stood behind all that it had superseded. A client that read one short page missed even a stop.
+
+| way | |
+| --- | --- |
+| List the running control first | This was the first cure. It is safe, but against the standard, and a client may rely on the order. |
+| Leave out what has ended | That was always done. A superseded control has not ended: it has minutes of its lease left. |
+| Leave out what is superseded | The standard keeps it to its end. A client that resumes it when its successor ends would outlast a lease that had been cut short, and one that takes absence for a cancellation dips to its default. Not built. |
+| **Give each leased control the earliest start on the list** | Chosen. The tie goes to the newest, so it is first in the standard's own order. Only its end bears on safety, and it has begun either way. |
+
+A page of one now also shows the *newest* cancellation when no control runs, where it used to show the oldest. The price is that a device which is controlled without a break keeps one start until the server restarts, so its durations grow.
+A query for controls `a`fter some time would then have lost it, so that goes by when a control takes effect: the later of its start and its creation.
 
 ## Tests, and wrong guesses
 

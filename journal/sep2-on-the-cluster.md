@@ -75,6 +75,16 @@ and the rest of a row is published from the lease's end.
 - One phase, or one direction's register, was taken for the whole power, and could confirm a stop. What has been declared, or posted beside it, must now be there.
 - A client does not respond to its default control. So under an override even a fail-safe is sent as a control, or a stop could never be confirmed.
 
+## Inputs that no rule reads
+
+A gateway keeps only 1,024 inputs that its assignment does not name, since a client of its socket could name any number. So a gateway of over 80 devices was given only power and voltage, and `watch` showed nothing of another input that was declared and not yet read.
+
+| option | |
+| --- | --- |
+| Give every gateway all eleven inputs | Each is in every report, and in every minute of the history. Under the load that is seven for each device, where two are wanted. Not built. |
+| Put declared inputs in the assignment | It changes the plan of every gateway, for the sake of a display. |
+| **The server reads the declarations from the keepers** | Chosen. Nobody can watch an input that is not declared, so it gives just those, with power and voltage, each for as long as its `fresh`. The grid bounds them, so the 1,024 do not apply. The rule of 80 devices is gone. |
+
 ## Not built
 
 Several servers for one cluster; metrics of the server's own, beyond each gateway's; `power(limit_kw)`. [Subscriptions](sep2-subscriptions.md) came later.

@@ -203,3 +203,13 @@ Each of these was read by someone who did not write it.
 | --- | --- |
 | The test with a real broker showed that a repeat makes nothing fresh with a reading 75 s old under `fresh 90 s`. That is now older than the driver, so it uses a new one under `fresh 15 s`. | Yes. The bound on the lease is the same 15 s. The retained message that must not count is now a fresh one, which is stricter. |
 | That test, the one of a huge message, and the story of the withdrawn reading publish their good readings once the driver has subscribed. | Yes. The story's trigger and verdict are unchanged, and it fails on `b5bc20b6`. |
+
+## IEEE 2030.5 lists in the standard's order
+
+| change | as strict? |
+| --- | --- |
+| Three tests of the mapping expect the newest control first in its list, and not last. Every read by the model of a client now asserts the standard's order. | Stricter. A new test reads pages of one. |
+| The test of a server with no keeper knows a later control by its `creationTime`, and not by its start. | Yes. Under that test's terms the two were equal. |
+| The check with `py20305` asserts again on its response, readings, status, settings and capability. | Stricter than before the stand-in went, since it checks their values. It waits for each, and none can be undone. The response is the one to the stop's control. |
+| The story of an unread input waits 30 s for its row, and not 5. | Yes. It is now `fixed`, and before the fix the row never came. |
+| The tests' client and the fleet's share their TLS and HTTP. | Yes. The tests' requests gain `Accept` and `Content-Type`. |
