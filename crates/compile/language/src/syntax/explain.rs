@@ -124,6 +124,7 @@ fn borrowed_symbol(found: &str) -> Option<(&'static str, &'static str)> {
         "=>" | "≥" => ("\"at least\" is written `>=`", ">="),
         "&&" | "&" | "and" => ("conditions are joined by commas", ","),
         "!" | "~" => ("a condition is negated with `not`", "not "),
+        "\u{a0}" => ("this is a no-break space, as web pages and word processors make", " "),
         "−" | "–" => ("this is not the plain minus sign", "-"),
         _ => return None,
     })
