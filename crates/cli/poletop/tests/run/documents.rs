@@ -103,6 +103,16 @@ fn every_example_of_operations_does_what_it_says() {
 }
 
 #[test]
+fn the_package_has_every_unit() {
+    let trial = Trial::empty();
+    unpack_the_package(&trial);
+    for file in fs::read_dir(repository("deploy")).unwrap().map(|file| file.unwrap().file_name()) {
+        let is_installed = trial.path("installed/lib/systemd/system").join(&file).exists();
+        assert!(is_installed || !file.to_string_lossy().ends_with(".service"), "{file:?}");
+    }
+}
+
+#[test]
 fn the_readmes_rules_are_those_of_the_program_that_it_names() {
     let [readme, program] =
         ["README.md", "examples/programs/curtail.rules"].map(|name| fs::read_to_string(repository(name)).unwrap());
