@@ -196,7 +196,7 @@ function Because({ account: { reason, state, setpoint } }: { account: Account })
           : is_scheduled
             ? `Its gateway, ${gateway}, has no row of that schedule for now, or does not trust its clock.`
             : is_timer
-              ? "That timer lost sight of its atom, and is missing until a dip or its whole time."
+              ? "A fault hid that timer's condition, so it is missing until that is false or has held for the whole time."
               : `Its site, ${site}, does not hear the device.`;
       return <p>{`It could depend on ${input}(${device}), which has no fresh reading. ${where}`}</p>;
     }

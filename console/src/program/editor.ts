@@ -10,7 +10,8 @@ import type { Diagnostic, Location } from "../api/types";
 
 const KEYWORD = /^(table|fact|input|output|failsafe|send|if|not|at|everywhere|optional|take|sum|min|max|avg|count)$/;
 /** These are also good names for relations, so they are keywords only where no bracket follows. */
-const SOFT_KEYWORD = /^(view|state|schedule|alarm|use|rate|next|for|as|starts|kept|hold|program|abstains)$/;
+const SOFT_KEYWORD =
+  /^(view|state|schedule|alarm|use|rate|next|for|as|starts|kept|stands|afresh|hold|stop|topology|program|abstains|lease|pace|fresh)$/;
 
 const rules = StreamLanguage.define({
   languageData: { commentTokens: { line: "//" } },

@@ -221,12 +221,18 @@ fn dropped_accounts(picture: &Picture, device: &str) -> Vec<Account> {
 /// A feeder or a bus is a likelier thing to ask about than a slip in a device's name.
 fn no_setpoint(world: &Atlas, id: &str) -> Error {
     let program = &world.program;
-    let has_it = |&table: &usize| {
+    let has = |table: usize, id: &str| {
         let relation = &program.relations[table];
         program.is_type(table) && world.deployed.find(&relation.name, &relation.columns[0].name, id).is_some()
     };
+    // Overrides and drivers name a device with its table, as in `inverter/i7`.
+    if let Some((name, alone)) = id.split_once('/')
+        && (0..program.relations.len()).any(|table| program.relations[table].name == name && has(table, alone))
+    {
+        return Error::NotFound(format!("there is no device called `{id}`; give the id alone: `{alone}`"));
+    }
     let output = program.relations.iter().find(|relation| relation.has_setpoints());
-    match (0..program.relations.len()).find(has_it).zip(output) {
+    match (0..program.relations.len()).find(|&table| has(table, id)).zip(output) {
         Some((table, output)) => Error::NotFound(format!(
             "the {} `{id}` has no setpoint; `poletop watch {}` lists devices that have",
             program.relations[table].name, output.name

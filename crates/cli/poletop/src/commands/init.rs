@@ -80,7 +80,7 @@ impl Init {
                 Vec::from_iter(shared.iter().map(|(area, there)| format!("{} are in {area}", there.join(" and "))));
             eprintln!("warning: one fire could take several keepers, since {}", each.join(", and "));
             eprintln!(
-                "  help: with too few substations, a new cluster's --keepers can name poles, which can then seal plans"
+                "  help: with too few substations, a new cluster's --keepers can name poles, whose keys are then as powerful as a substation's"
             );
         }
         match membership.keepers.len() {

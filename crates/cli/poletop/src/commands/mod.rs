@@ -151,7 +151,7 @@ commands! {
         Settlement(command::Settlement),
     }
     "Overrule the program" {
-        /// Hold every limit at zero, at once. It is no substitute for isolating a line
+        /// Hold every limit at zero, and other outputs at their `stop` values, at once. It is no substitute for isolating a line
         Stop(overrides::Stop),
         /// Bound an output of some devices, whatever the program and its fail-safe say
         Override(overrides::Override),

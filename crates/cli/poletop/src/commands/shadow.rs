@@ -67,7 +67,7 @@ pub fn table_of_differences(differences: &[Difference], other: &str) -> Vec<Stri
 
 fn summary(OutputChange { output, devices, different, in_force, shadow }: &OutputChange) -> String {
     let totals = |totals: &Option<OutputTotals>| {
-        totals.map_or("no such output".to_owned(), |it| format!("sum {:.3} with {} fail-safe", it.sum, it.failsafes))
+        totals.map_or("no value".to_owned(), |it| format!("sum {:.3} with {} fail-safe", it.sum, it.failsafes))
     };
     format!("{output}: {different} of {devices} would differ; from {} to {}", totals(in_force), totals(shadow))
 }
@@ -79,4 +79,16 @@ fn row(Difference { output, device, in_force, shadow }: &Difference) -> Vec<Stri
         None => "-".to_owned(),
     };
     vec![output.clone(), device.clone(), cell(in_force), cell(shadow)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_output_that_holds_and_has_no_value_is_not_said_to_be_absent() {
+        let shadow = Some(OutputTotals { sum: 1.0, failsafes: 0 });
+        let change = OutputChange { output: "switch".into(), devices: 1, different: 1, in_force: None, shadow };
+        assert_eq!(summary(&change), "switch: 1 of 1 would differ; from no value to sum 1.000 with 0 fail-safe");
+    }
 }

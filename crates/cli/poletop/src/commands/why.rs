@@ -240,7 +240,9 @@ fn missing(missing: &Missing) -> String {
         (true, _) => format!("whose whole site is silent: {site}"),
         (_, true) => format!("whose gateway {gateway} is silent, at {site}"),
         _ if *is_scheduled => format!("whose gateway {gateway} has no row for now, or does not trust its clock"),
-        _ if *is_timer => "a timer that lost sight of its atom, and is missing until a dip or its whole time".into(),
+        _ if *is_timer => {
+            "a timer whose condition a fault hid, until that is false or has held for the whole time".into()
+        }
         _ => format!("which sends no such reading to its site, {site}"),
     };
     format!("{input} of {device}, {cause}")

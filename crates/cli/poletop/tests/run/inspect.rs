@@ -124,6 +124,7 @@ fn watch_shows_views_readings_and_setpoints_as_one_database() {
         ("watch peak f9", "no feeder `f9`"),
         ("watch peak feeder=f1", "give the id alone: `f1`"),
         ("why x", "`x`"),
+        ("why inverter/f1i0", "give the id alone: `f1i0`"),
         ("why f1", "the feeder `f1` has no setpoint"),
     ] {
         let output = village.output(line);
