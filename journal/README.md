@@ -86,8 +86,6 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [What a gateway believes, and how its versions survive](gateway-versions.md) | In part: see [boot-records](boot-records.md) |
 | [Stamps: which copy of a `kept` row is the later](stamps.md) | Yes |
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |
-| [Overrides](overrides.md) | Yes |
-| [Schedules](schedules.md) | Yes |
 | [The gateway's drivers](drivers.md) | In part: see [equipment-identity](equipment-identity.md) |
 | [A driver knows whom it is talking to](equipment-identity.md) | Yes |
 | [Columns and spaces that change a row's meaning](ignored-columns.md) | Yes |
@@ -95,7 +93,6 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [One edge for all plans](one-edge-for-all-plans.md) | Yes |
 | [Overrides](overrides.md) | Yes, but manifests have replaced lifts and the lists in permits |
 | [Schedules](schedules.md) | Yes, but rows now wait for their manifest |
-| [The gateway's drivers](drivers.md) | Yes |
 | [The gateway: late writes, and the cost of leases](gateway.md) | No: see [gateway-versions](gateway-versions.md) |
 | [The protocol side of an IEEE 2030.5 server](sep2-server.md) | Yes |
 | [Declared ages: slow meters, and what a lease costs](declared-ages.md) | Yes |
@@ -260,7 +257,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Folders that show the layers](layout.md) | Yes |
 | [One of each idea, and one meaning for each word](one-of-each.md) | Yes |
-| [A second reading, as a new maintainer](second-reading.md) | A record |
+| [A second reading, as a new maintainer](a-new-maintainers-reading.md) | A record |
 | [A manual by task](a-manual-by-task.md) | Yes |
 | [Bounds that came from one draw](bounds-from-one-draw.md) | Yes |
 | [First use, and the first whole run of the tests](first-use.md) | A record |
