@@ -199,6 +199,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Breaking several programs, and declared time](breaking-teams-and-time.md) | A record |
 | [Breaking the fault rules](breaking-the-fault-rules.md) | A record |
 | [Breaking the fourth round's keepers, programs and leases](breaking-the-fourth-round.md) | A record |
+| [The last check of the promises](the-last-check-of-the-promises.md) | A record |
 
 ## Changes to tests, and who checked them
 

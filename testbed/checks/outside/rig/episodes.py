@@ -1355,7 +1355,7 @@ def upgrade(s):
     s.cluster.kill(s.controllers, signal.SIGTERM)
     s.cluster.back_up(s.cluster.nodes)
     s.cluster.install(s.poletop)
-    s.operators.poletop = s.poletop
+    s.operators.poletop, s.operators.knows_stop = s.poletop, True
     s.cluster.start(s.controllers)
     s.operators.read("facts", timeout=30, must=["P91", "saved"])
     s.lull(12)

@@ -18,6 +18,7 @@ class Operators:
         self.poletop, self.work, self.events, self.rng = poletop, work, events, rng
         self.ids, self.editions = itertools.count(1), itertools.count(1)
         self.exports = False  # whether programs have the dispatcher's output
+        self.knows_stop = True  # Releases before 0.6.0 have no such clause, and a stop holds only `limit`.
         self.numbers = itertools.cycle(range(1, 1000))
         self.feeders = list(model["feeder"])[1:]  # f0 is left to `put_for_a_while`.
         self.exemptible = rng.sample(list(model["inverter"]), 8)
@@ -120,7 +121,8 @@ class Operators:
         edition = next(self.editions)
         program = dict(edition=edition, whole_grid=whole_grid, restless=self.rng.random() < 0.5, spare=spare, exports=self.exports)
         path = self.work / f"edition{edition}.rules"
-        path.write_text(grid.program_text(**program))
+        text = grid.program_text(**program)
+        path.write_text(text if self.knows_stop else text.replace(" stop none.", "."))
         return str(path), program
 
     def _run(self, kind, words, who, timeout, **fields):

@@ -40,6 +40,7 @@ class Stage:
         self.cluster = Cluster(before or poletop, self.model, self.addresses, self.network.listen_port(), work, logs, self.events, rng)
         self.operators = Operators(before or poletop, self.model, work, self.events, rng)
         self.poletop, self.dispatch, self.operators.exports = poletop, dispatch, dispatch and not before
+        self.operators.knows_stop = not before
         self.dispatcher, self.keys = Dispatcher(self.operators, self.model, seed), Keys(self.cluster)
         (work / "equipment.json").write_text(json.dumps(
             dict(seed=seed, model=self.model, log=str(folder / "equipment.log"), gateways=self._wiring())))
