@@ -113,6 +113,15 @@ fn the_package_has_every_unit() {
 }
 
 #[test]
+fn an_edge_program_of_over_8_mb_is_not_packaged() {
+    let trial = Trial::empty();
+    fs::File::create(trial.path("poletop-edge")).unwrap().set_len(8_000_001).unwrap();
+    let mut package = Command::new(repository("scripts/package"));
+    let made = package.arg(trial.path("poletop-edge")).arg("amd64").arg(trial.path("packages")).output().unwrap();
+    assert!(!made.status.success() && String::from_utf8_lossy(&made.stderr).contains("is over 8 MB"), "{made:?}");
+}
+
+#[test]
 fn the_readmes_rules_are_those_of_the_program_that_it_names() {
     let [readme, program] =
         ["README.md", "examples/programs/curtail.rules"].map(|name| fs::read_to_string(repository(name)).unwrap());
