@@ -166,6 +166,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [What must outlast a restore is signed again by a key that counts](rotation-and-restores.md) | Yes |
 | [Letting a later build add a field](added-fields.md) | No: see [mending-the-judges](mending-the-judges.md) |
 | [Packages](packages.md) | Yes |
+| [`poletop-edge` had outgrown 8 MB again](the-size-of-the-edge.md) | Yes |
 | [ARM boards, under QEMU](arm.md) | Yes |
 
 ## How faults are found
@@ -263,6 +264,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Bounds that came from one draw](bounds-from-one-draw.md) | Yes |
 | [First use, and the first whole run of the tests](first-use.md) | A record |
 | [First use, after gateways and timers](second-first-use.md) | A record |
+| [First use, after several programs and declared time](third-first-use.md) | A record |
 
 ## Where the designs that lost are
 
