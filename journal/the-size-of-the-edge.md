@@ -19,6 +19,8 @@ Each is b5bc20b6 with fat LTO, stripped, on x86-64. The engine, `part`, `number`
 | 4, with `-C force-unwind-tables=no` | s | s | 3 | s | 8.28 |
 | **5, chosen** | s | s | s | z | **7.62** |
 
+For 64-bit ARM, build 5 has 6.37 MB. It was not made for 32-bit ARM.
+
 Build 2 fits, but leaves no room. Dropping the unwind tables was expected to save their 600 kB, and did not. Why was not looked into.
 Sorting is another 600 kB, as one copy for each type and order. Sharing those was not tried.
 
