@@ -17,6 +17,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
+sys.path.insert(1, str(Path(__file__).resolve().parents[2] / "testbed/checks"))
+
 from cluster import Cluster, Site
 from faults import Faults
 from steps import Steps

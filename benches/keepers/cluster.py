@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from processes import KEEPERS, Depots, on_cores, resident_bytes, share_cores, wait_until
+from rig.processes import Processes
 
 CONTROLLERS_IN_LAKESHORE = 2400
 # By default a keeper refuses what takes 25 s or 4 GB to compile.
@@ -86,7 +87,7 @@ class Cluster:
         self._tls = ssl.create_default_context(cafile=site.folder / "cluster/authority.pem")
         self._tls.load_cert_chain(site.profile)
         self._stopping = threading.Event()
-        self._keepers: dict[str, subprocess.Popen[bytes]] = {}
+        self._keepers = Processes(site.folder)
         own_cores, self._other_cores = share_cores()
         self._cores = dict(zip(KEEPERS, own_cores, strict=True))
         for name in KEEPERS:
@@ -98,15 +99,11 @@ class Cluster:
     def start(self, keepers: list[str]) -> None:
         for name in keepers:
             words = [self.site.binaries / "poletop", "node", self.site.config(name), "--exit-with-parent"]
-            node = on_cores(self._cores[name], *map(str, words))
-            with open(self.site.folder / f"{name}.log", "ab") as log:
-                self._keepers[name] = subprocess.Popen(node, stdin=subprocess.PIPE, stderr=log)
+            self._keepers.launch(name, on_cores(self._cores[name], *map(str, words)), stdin=subprocess.PIPE)
 
     def kill(self, keepers: list[str]) -> None:
+        self._keepers.kill(*(name for name in keepers if name in self._keepers.processes))
         for name in keepers:
-            self._keepers[name].kill()
-        for name in keepers:
-            self._keepers[name].wait()
             self._statuses.pop(name, None)
 
     def has_leader(self) -> bool:
@@ -139,7 +136,8 @@ class Cluster:
         """A keeper that loses the lead and wins it back between two answers is missed."""
         was_leader = False
         while not self._stopping.wait(WATCH_EVERY_S):
-            self.most_resident_bytes = max(self.most_resident_bytes, resident_bytes(self._keepers[keeper].pid))
+            if process := self._keepers.processes.get(keeper):
+                self.most_resident_bytes = max(self.most_resident_bytes, resident_bytes(process.pid))
             asked = time.monotonic()
             if answer := self.get(keeper, "/v1/status", patience_s=5):
                 status = json.loads(answer)

@@ -1,12 +1,13 @@
 """The operator, who uses only the commands of docs/keepers.md."""
 
 import json
-import subprocess
 import time
 from pathlib import Path
 
-from cluster import CONTROLLER_OF, FEEDER_HEADS, write_feeders
-from record import FEEDERS, USUAL_LEASE_S, Save, now
+from record import FEEDERS, USUAL_LEASE_S, Save
+from rig.files import write
+from rig.waiting import now
+from stage import CONTROLLER_OF, FEEDER_HEADS, feeder_tables
 
 PROGRAM = (Path(__file__).parent / "witness.rules").read_text()
 PATIENCE_S = 90
@@ -14,14 +15,13 @@ UNKNOWN = 3
 
 
 class Desk:
-    def __init__(self, poletop, folder, record):
-        self.poletop, self.folder, self.record = poletop, folder, record
+    def __init__(self, cluster):
+        self.cluster, self.folder, self.record = cluster, cluster.root, cluster.seen
         self.edition, self.marks, self.requests = 0, dict.fromkeys(FEEDERS, 0), 0
         self.feeders, self.controller_of = FEEDERS, FEEDER_HEADS | CONTROLLER_OF
 
     def command(self, *words):
-        command = [self.poletop, *words, "--json", "--profile", "cluster/operators/administer.toml"]
-        return subprocess.run(command, cwd=self.folder, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+        return self.cluster.run([*words, "--json"])
 
     def ask(self, *words):
         """Repeats a question until it is answered."""
@@ -55,7 +55,8 @@ class Desk:
         """Deploys a grid model in which these buses and feeders have other controllers, and every bus another place."""
         self.feeders = {feeder: buses[1:] + buses[:1] for feeder, buses in self.feeders.items()}
         self.controller_of |= moves
-        write_feeders(self.folder / "cluster/grid", self.feeders, self.controller_of)
+        for name, lines in feeder_tables(self.feeders, self.controller_of).items():
+            write(self.folder / f"cluster/grid/{name}.csv", *lines)
         self.save("deploy", "witness.rules", "--grid", "cluster/grid", "--yes")
 
     def mark(self, feeder):

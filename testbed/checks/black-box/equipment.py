@@ -1,60 +1,43 @@
 """One bus's meter and output, attached to its gateway as docs/driver-socket.md says. It notes every word about `echo`."""
 
 import json
-import select
 import socket
-import threading
-import time
 from decimal import Decimal
+from typing import Any
 
-from record import SAMPLES_IN_A_STEP, USUAL_LEASE_S, Write, now
+from record import SAMPLES_IN_A_STEP, USUAL_LEASE_S, Record, Write
+from rig.equipment import Readings, SocketClient
+from rig.waiting import now
 
-SAMPLE_PERIOD_S = 0.2
 
-
-class Equipment(threading.Thread):
-    def __init__(self, bus, socket_path, record):
-        super().__init__(daemon=True)
-        self.device, self.socket_path = f"bus/{bus}", str(socket_path)
-        self.samples, self.writes = record.samples[bus], record.writes[bus]
+class Equipment(SocketClient):
+    def __init__(self, bus: str, path: str, record: Record) -> None:
+        self.device, self.samples, self.writes = f"bus/{bus}", record.samples[bus], record.writes[bus]
         # Each meter counts from another number, so that one's sample cannot pass for another's.
-        self.number, self.is_still, self.is_done = 150 * int(bus[1:]), False, False
-        self.errors = []
-        self.timer = {"own_timer": True} if record.lease_s > USUAL_LEASE_S else {}
+        self.number, self.is_still = 150 * int(bus[1:]), False
+        self.errors: list[str] = []
+        self.has_own_timer = record.lease_s > USUAL_LEASE_S
+        super().__init__(path, [self.device], self._measure)
 
-    def run(self):
-        while not self.is_done:
-            try:
-                with socket.socket(socket.AF_UNIX) as connection:
-                    connection.connect(self.socket_path)
-                    self.serve(connection)
-            except OSError:
-                pass  # The gateway is down. It will be back.
-            time.sleep(0.05)
+    def await_sample(self, seconds: float) -> None:
+        """It notices at once that its gateway has gone, so as to hear the first words of the next."""
+        self.listener.join(seconds)
+        if not self.listener.is_alive():
+            raise ConnectionError
 
-    def serve(self, connection):
-        def send(**message):
-            connection.sendall(json.dumps(message).encode() + b"\n")
+    def hear(self, text: str, link: socket.socket) -> None:
+        try:
+            self._note(json.loads(text, parse_float=Decimal))
+        except (ValueError, KeyError):
+            self.errors.append(f"{self.device} was sent {text}")
 
-        send(type="offer", devices=[self.device], **self.timer)
-        unread, next_sample = b"", now()
-        while not self.is_done:
-            if select.select([connection], [], [], max(0, next_sample - now()))[0]:
-                if not (data := connection.recv(65536)):
-                    return
-                *lines, unread = (unread + data).split(b"\n")
-                for line in lines:
-                    self.hear(json.loads(line, parse_float=Decimal))
-            if (taken := now()) >= next_sample:
-                next_sample = taken + SAMPLE_PERIOD_S
-                if not self.is_still:
-                    self.number = (self.number + 1) % 1000
-                self.samples.append((taken, self.number))
-                values = {"sample": self.number, "high": self.number // SAMPLES_IN_A_STEP % 2}
-                reading = {"device": self.device, "input": "meter", "values": values}
-                send(type="readings", taken=taken, readings=[reading])
+    def _measure(self) -> Readings:
+        if not self.is_still:
+            self.number = (self.number + 1) % 1000
+        self.samples.append((self.taken, self.number))
+        return {(self.device, "meter"): {"sample": self.number, "high": self.number // SAMPLES_IN_A_STEP % 2}}
 
-    def hear(self, message):
+    def _note(self, message: dict[str, Any]) -> None:
         kind, last = message["type"], self.writes[-1] if self.writes else None
         if message.get("output") == "highs":
             return

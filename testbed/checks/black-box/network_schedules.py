@@ -3,10 +3,13 @@
 from contextlib import contextmanager
 from time import sleep
 
-from cluster import GATEWAYS, KEEPERS, POLES
-from network import HARSH, SHUFFLING, STANDARD
-from record import now
+from rig.relay import STANDARD, Links
+from rig.waiting import now
+from stage import GATEWAYS, KEEPERS, POLES
 
+HARSH = Links(delay_s=0.1, jitter_s=0.1, loss=0.1)
+# Some packets come after the leases that they could grant have ended.
+SHUFFLING = Links(delay_s=0.02, jitter_s=0.01, loss=0.01, duplicate=0.2, held=0.25, hold_s=2.5)
 # Longer than a lease, so that a site which nobody took over would lapse.
 OUTAGE_S = 2.2
 
@@ -16,7 +19,7 @@ def timed(cluster):
     """Meanwhile every step in a reading must reach every setpoint of its feeder within the deadline, and none may fail safe."""
     start = now()
     yield
-    cluster.record.timed.append((start, now()))
+    cluster.seen.timed.append((start, now()))
 
 
 def one_controller_fails(cluster, desk):

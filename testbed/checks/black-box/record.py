@@ -1,6 +1,5 @@
 """What the equipment and the operator saw. Times are seconds on the clock that the gateways' socket uses."""
 
-import time
 from dataclasses import dataclass, field
 from decimal import Decimal
 
@@ -10,10 +9,6 @@ FEEDER_OF = {bus: feeder for feeder, buses in FEEDERS.items() for bus in buses}
 # A meter's column `high` steps at every eighth sample.
 SAMPLES_IN_A_STEP = 8
 USUAL_LEASE_S = 2
-
-
-def now():
-    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
 
 
 @dataclass

@@ -2,33 +2,31 @@
 
 from time import sleep
 
-from cluster import GATEWAYS, KEEPERS, POLES, Cluster
 from desk import Desk
-from record import now
-
-EVERYONE = KEEPERS + POLES + GATEWAYS
+from rig.waiting import now
+from stage import EVERYONE, GATEWAYS, KEEPERS, POLES, Stage
 
 
 def controllers_fail(cluster, desk):
     """Poles and a feeder head die and hang, sleep through a deploy, and come back with bad disks."""
-    cluster.back_up_disks("p3", "b2", *KEEPERS)
+    cluster.take_image("p3", "b2", *KEEPERS)
     desk.mark("f1")
     cluster.kill("p1")
     cluster.pause("p2")
     sleep(1)
     desk.deploy()
     sleep(1.5)
-    cluster.empty_disks("p1")
+    cluster.wipe("p1")
     cluster.start("p1")
     cluster.resume("p2")
     cluster.kill("p3", "s1")
     sleep(2.5)
-    cluster.restore_disks("p3")
+    cluster.restore_image("p3")
     cluster.start("p3", "s1")
     desk.mark("f2")
     # With every controller gone for longer than a lease, only the gateways can write the fail-safe.
     cluster.pause(*KEEPERS, *POLES)
-    sleep(cluster.record.lease_s + 1.5)
+    sleep(cluster.seen.lease_s + 1.5)
     cluster.resume(*KEEPERS, *POLES)
 
 
@@ -41,8 +39,8 @@ def gateways_fail(cluster, desk):
     cluster.pause("b5")
     desk.deploy()
     sleep(2.5)
-    cluster.restore_disks("b2")
-    cluster.empty_disks("b4")
+    cluster.restore_image("b2")
+    cluster.wipe("b4")
     cluster.start("b2", "b4")
     cluster.resume("b5")
 
@@ -57,7 +55,7 @@ def keepers_fail(cluster, desk):
     desk.deploy()
     cluster.kill(leader)
     desk.mark("f1")
-    cluster.restore_disks(leader)
+    cluster.restore_image(leader)
     cluster.start(leader)
 
 
@@ -68,22 +66,22 @@ def power_fails(cluster, desk):
     cluster.start(*EVERYONE)
 
 
-def gateways_are_upgraded(cluster: Cluster, desk: Desk) -> None:
+def gateways_are_upgraded(cluster: Stage, desk: Desk) -> None:
     """Each gateway in turn is stopped cleanly and started again, and then all are."""
     start = now()
     for names in [[name] for name in GATEWAYS] + [GATEWAYS]:
-        cluster.terminate(*names)
+        cluster.stop(*names)
         cluster.start(*names)
         sleep(1.5)
     sleep(3)
-    cluster.record.upgrades.append((start, now()))
+    cluster.seen.upgrades.append((start, now()))
 
 
 def every_disk_fails(cluster, desk):
     """This is more than the promises cover, so the checker must fail: saves are lost, and versions start again."""
     desk.mark("f1")
     cluster.kill(*EVERYONE)
-    cluster.empty_disks(*EVERYONE)
+    cluster.wipe(*EVERYONE)
     cluster.start(*EVERYONE)
     desk.deploy()
 

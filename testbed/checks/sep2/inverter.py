@@ -12,7 +12,7 @@ from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 from certificates import Authority, Issued
-from cluster import Cluster, two_controllers, wait_until
+from rig.sep2 import Utility, two_controllers, wait_until
 
 # py20305 polls no faster. The lease is the shortest that is allowed with that, so each poll brings a renewal.
 TERMS = {"poll_s": 10, "post_s": 10, "clock_error_s": 2, "nominal_v": 240}
@@ -61,9 +61,9 @@ class Inverter:
         return sum(limit == watts for _, limit in self.limits())
 
 
-def shows_every_input(cluster: Cluster) -> bool:
+def shows_every_input(cluster: Utility) -> bool:
     def value(name: str) -> float | None:
-        rows = json.loads(cluster.run("watch", name, "--once", "--json", exits=range(5)) or "{}").get("table", {}).get("rows")
+        rows = json.loads(cluster.run(f"watch {name} --once --json").stdout or "{}").get("table", {}).get("rows")
         return float(rows[0][1]) if rows else None
 
     return all(value(name) == expected for name, (_, expected) in INPUTS.items())
@@ -85,9 +85,9 @@ def has_its_capability(address: str, own: Issued) -> bool:
         link.close()
 
 
-def has_responded_to_the_stop(cluster: Cluster) -> bool:
+def has_responded_to_the_stop(cluster: Utility) -> bool:
     """Only its response that it has started a control with the stop's value takes it past `sent`, unless it refuses."""
-    shown = cluster.run("overrides", "stop", "--json", exits=range(5))
+    shown = cluster.run("overrides stop --json").stdout
     standings = json.loads(shown)["overrides"][0]["confirmations"]["standings"] if shown else {}
     # It goes on reporting 10 kW.
     return standings.get("home/h1") in ("acknowledged", "contradicted")
@@ -98,25 +98,25 @@ def main(poletop: Path, folder: Path) -> None:
     own, server = authority.issue("inverter"), authority.issue("server")
     home = {"id": "h1", "controller": "s1", "sep2": own.lfdi, **TERMS}
     (folder / "order.rules").write_text(PROGRAM + DECLARATIONS)
-    with Cluster(poletop, folder, {"controller": two_controllers(), "home": [home]}) as cluster:
+    with Utility(poletop, folder, {"controller": two_controllers(), "home": [home]}) as cluster:
         cluster.install(server.certificate, server.key)
-        cluster.start_controllers()
-        cluster.deploy(folder / "order.rules")
+        cluster.start(*cluster.controllers)
+        cluster.deploy_file(folder / "order.rules")
         address = cluster.start_server()
         inverter = Inverter(folder, f"https://{address}", own, authority.root)
         try:
-            cluster.run("put", "order", "home=h1", f"kw={FIRST / 1000}", "--no-wait")
+            cluster.must(f"put order home=h1 kw={FIRST / 1000} --no-wait")
             wait_until("a limit, and two renewals", lambda: inverter.count(FIRST) >= 3)
-            assert own.lfdi in cluster.run("facts")
+            assert own.lfdi in cluster.must("facts")
             wait_until("its readings, status and settings", lambda: shows_every_input(cluster))
             wait_until("its capability", lambda: has_its_capability(address, own))
             # It cannot be confirmed before the client's next poll and post.
-            cluster.run("stop", exits=(0, 4))
+            cluster.must("stop")
             wait_until("the stop", lambda: inverter.count(0))
             wait_until("its response", lambda: has_responded_to_the_stop(cluster))
-            assert "rejected its control" not in cluster.run("why", "h1", exits=range(5))
-            cluster.run("put", "order", "home=h1", f"kw={SECOND / 1000}", "--no-wait")
-            cluster.run("lift", "stop")
+            assert "rejected its control" not in cluster.run("why h1").stdout
+            cluster.must(f"put order home=h1 kw={SECOND / 1000} --no-wait")
+            cluster.must("lift stop")
             wait_until("the second limit", lambda: inverter.count(SECOND))
             cluster.kill(*cluster.processes)
             time.sleep(LEASE_S)

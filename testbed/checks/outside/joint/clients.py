@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-from record import now
+from rig.waiting import now
 
 from .model import METER_S, Event, Grid
 

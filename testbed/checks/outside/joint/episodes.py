@@ -9,7 +9,7 @@ import subprocess
 from collections.abc import Callable, Iterator
 from time import sleep
 
-from record import now
+from rig.waiting import now
 
 from .model import ON_INVERTERS
 from .stage import Stage

@@ -5,25 +5,25 @@ import json
 import random
 import shutil
 import subprocess
-import sys
-import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
-from record import Events, now
-from rig import Void, grid
-from rig.cluster import Cluster, Node, mount
-from rig.network import Network
-from rig.operators import Operators
+from play import grid
+from play.cluster import Cluster, Node
+from play.operators import Operators
+from record import Events
+from rig import Void
+from rig.disks import mount
+from rig.network import Network, address
+from rig.rooftops import Rooftops
+from rig.sep2 import certify
+from rig.waiting import background, now
 
 from . import clients
 from .model import CLOCK_ERROR_S, POLL_S, UNSCHEDULED, Event, Grid, Saved, Timeline
 from .teams import KEYS, Teams
-
-sys.path.append(str(Path(__file__).parents[2] / "sep2"))
-from rooftops import Rooftops
 
 HOMES, SERVER = 120, "127.0.0.1:8443"
 LEAST_LULL_S, REJOIN_S = 6.5, 30
@@ -89,8 +89,8 @@ class Stage:
         for path in (self.work, folder / "logs"):
             path.mkdir()
         mount(self.work, "size=4g")
-        self.addresses = {it: grid.address(n) for n, it in enumerate(self.controllers + self.gateways + self.rooftops)}
-        self.network = Network(self.addresses, {}, links, self.events)
+        self.addresses = {it: address(n) for n, it in enumerate(self.controllers + self.gateways + self.rooftops)}
+        self.network = Network(self.addresses, (), links, self.events.add)
         port, first = self.network.listen_port(), before or poletop
         self.cluster = Cluster(
             first, self.model, self.addresses, port, self.work, folder / "logs", self.events, self.rng
@@ -121,10 +121,10 @@ class Stage:
 
     def serve(self, name: str, *command: object, data: Path | None = None) -> None:
         """Makes that a node, which faults can strike. Run again, it gives the node a new command."""
-        words = [*PLAIN, *map(str, command)]
+        words: list[str | Path] = [*PLAIN, *map(str, command)]
         node = self.cluster.nodes.get(name) or Node(name, data or self.work / name, words)
         node.command = words
-        node.data.mkdir(parents=True, exist_ok=True)
+        node.disk.path.mkdir(parents=True, exist_ok=True)
         with self.cluster.lock:
             self.cluster.nodes[name] = node
         self.services += [name] * (name not in self.services)
@@ -294,15 +294,10 @@ class Stage:
             [self.poletop, "init", "grid", "--out", "cluster", *keys], cwd=self.work, check=True, capture_output=True
         )
         for name in self.controllers + self.gateways:
-            self.cluster._configure(self.cluster.nodes[name])
+            self.cluster._configure(name)
         server = self.work / "cluster/sep2"
         (server / "sep2.toml").write_text(f'listen = "{SERVER}"\ntrust_clock = true\n')
-        request = "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=server -keyout server.key -out server.pem"
-        subprocess.run(["openssl", *request.split()], cwd=server, check=True, capture_output=True)
+        certify(server / "server")
         for config in server.glob("gateways/*/gateway.toml"):
             listen = f"{self.addresses[config.parent.name]}:{self.network.listen_port()}"
             config.write_text(f'listen = "{listen}"\n{config.read_text()}')
-
-
-def background(task: Callable[..., None], *arguments: object) -> None:
-    threading.Thread(target=task, args=arguments, daemon=True).start()

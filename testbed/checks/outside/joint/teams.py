@@ -11,7 +11,7 @@ from dataclasses import astuple
 from functools import partial
 from typing import Any
 
-from rig.operators import Operators
+from play.operators import Operators
 
 from .model import ON_HOMES, ON_INVERTERS, Edition, Grid, Saved
 

@@ -53,7 +53,7 @@ def rising_readings(poletop: str, fault: str) -> Findings:
         elif fault == "restarts":
             bench.kill(*victims)
         elif fault == "partial":
-            bench.network.cut(victims, random.sample(list(bench.addresses), len(bench.addresses) // 2), random.random() < 0.5)
+            bench.network.cut(victims, random.sample(list(bench.hosts), len(bench.hosts) // 2), random.random() < 0.5)
         elif fault != "saves":
             bench.network.isolate(victims)
         for _ in range({"saves": 5, "cuts_and_saves": 1}.get(fault, 0)):

@@ -1,13 +1,14 @@
-"""A DNP3 master that is written from the frame formats, and does what masters do: it repeats requests, batches commands and reads integers."""
+"""A DNP3 master does what masters do: it repeats requests, batches commands and reads integers."""
 import socket
 import struct
 from pathlib import Path
 from time import sleep
 
+from rig.dnp3 import DIRECT, OPERATE, READ, SELECT, UNANSWERED, Dnp3Master, analog, relay
+
 from .bench import Case, Findings, needs, until, write
 from .saving import Street
 
-READ, SELECT, OPERATE, DIRECT, UNANSWERED = 1, 3, 4, 5, 6
 MANY = 1500
 POINTS = """dnp3 = [{ listen = "127.0.0.1:20000" }]
 command = [{ name = "cap", fact = "cap", row = { inverter = "i1" }, column = "kw", range = [0, 100], dnp3 = 0 },
@@ -17,68 +18,12 @@ stop = [{ name = "stop", dnp3 = 2 }]
 """
 
 
-def _checked(data: bytes) -> bytes:
-    crc = 0
-    for byte in data:
-        crc ^= byte
-        for _ in range(8):
-            crc = crc >> 1 ^ 0xA6BC * (crc & 1)
-    return data + struct.pack("<H", crc ^ 0xFFFF)
-
-
-def analog(index: int, value: float, variation: int = 3) -> bytes:
-    return struct.pack(f"<BBBBB{' ihfd'[variation]}B", 41, variation, 0x17, 1, index, value, 0)
-
-
-def relay(index: int, code: int, count: int = 1) -> bytes:
-    return struct.pack("<BBBHHBBIIB", 12, 1, 0x28, 1, index, code, count, 500, 0, 0)
-
-
-class Master:
-    def __init__(self, address: int = 100, station: int = 1, link: socket.socket | None = None) -> None:
-        self.link, self.address, self.station, self.sequence, self.segment = link or socket.create_connection(("127.0.0.1", 20000), 12), address, station, 0, 0
-        self.incoming = self.link.makefile("rb")
-
-    def send(self, function: int, objects: bytes = b"", step: int = 1) -> None:
-        self.sequence = (self.sequence + step) % 16
-        self.send_fragment(bytes([0xC0 | self.sequence, function]) + objects)
-
-    def call(self, function: int, objects: bytes, step: int = 1) -> bytes:
-        """Gives the objects of every fragment of the response. A `step` of 0 makes it a retry."""
-        self.send(function, objects, step)
-        found = b""
-        while True:
-            fragment = self.fragment()
-            if fragment[0] & 0x20:
-                self.send_fragment(bytes([0xC0 | fragment[0] & 0x1F, 0]))
-            if fragment[1] == 0x81:
-                found += fragment[4:]
-                if fragment[0] & 0x40:
-                    return found
-
-    def send_fragment(self, fragment: bytes) -> None:
-        self.segment = (self.segment + 1) % 64
-        data = bytes([0xC0 | self.segment]) + fragment
-        self.link.sendall(_checked(struct.pack("<BBBBHH", 5, 0x64, 5 + len(data), 0xC4, self.station, self.address)))
-        for at in range(0, len(data), 16):
-            self.link.sendall(_checked(data[at:at + 16]))
-
-    def fragment(self) -> bytes:
-        fragment = b""
-        while True:
-            length = self.incoming.read(10)[2] - 5
-            data = b"".join(self.incoming.read(min(16, length - at) + 2)[:-2] for at in range(0, length, 16))
-            fragment += data[1:]
-            if data and data[0] & 0x80:
-                return fragment
-
-
 def dnp3(poletop: str) -> Findings:
     street = Street(poletop)
     write("points.toml", POINTS, *(f'[[measurement]]\nname = "m{n}"\nrelation = "limit"\nkey = ["i1"]\ncolumn = "kw"\ndnp3 = {n}\ndnp3_scale = 1000' for n in range(MANY)))
     street.spawn("scada", "scada points.toml --profile cluster/operators/operate.toml")
     needs(lambda: "Serving" in Path("scada.log").read_text(), "the outstation")
-    master = Master()
+    master = Dnp3Master()
 
     def stays(inverter: int, limit: float) -> bool:
         return not until(lambda: street.limit(inverter) != limit, 1.5)
@@ -102,12 +47,12 @@ def dnp3(poletop: str) -> Findings:
     for code, limit in ((0x41, 0), (0x81, 100), (3, 0), (4, 100)):
         yield f"the code {code:#x} works", master.call(DIRECT, relay(0, code))[-1] == 0 and street.settles(3, limit), street.limit(3)
     yield "a count of 0 does nothing", bool(seen := master.call(DIRECT, relay(0, 3, count=0))) and stays(3, 100), seen[-1]
-    Master(101, station=2).send(DIRECT, relay(0, 3))
+    Dnp3Master(address=101, station=2).send(DIRECT, relay(0, 3))
     yield "nor does a command to another station", stays(3, 100), ""
     on, off = relay(300, 3), relay(300, 4)
     master.send(UNANSWERED, on)
     statuses = {master.call(DIRECT, on)[-1], master.call(OPERATE, on)[-1]}
-    for selected, operator, step in ((off, master, 1), (on, master, 2), (on, Master(102), 1)):
+    for selected, operator, step in ((off, master, 1), (on, master, 2), (on, Dnp3Master(address=102), 1)):
         master.call(SELECT, selected)
         operator.sequence = master.sequence
         statuses.add(operator.call(OPERATE, on, step)[-1])

@@ -1,4 +1,5 @@
 """DNP3 over TLS, with OpenSSL at the master's end: who is let in, commands as keepers fail, and unsolicited reports."""
+import contextlib
 import socket
 import ssl
 import struct
@@ -6,11 +7,13 @@ import subprocess
 from functools import partial
 from pathlib import Path
 
+from rig import Void
+from rig.dnp3 import DIRECT, ENABLE, READ, UNSOLICITED, Dnp3Master, analog, relay
+
 from .bench import Case, Findings, needs, now, until, write
-from .dnp3 import DIRECT, READ, Master, analog, relay
 from .saving import Street
 
-ENABLE_UNSOLICITED, UNSOLICITED, MANY = 20, 0x82, 3000
+MANY = 3000
 POINTS = """dnp3 = [{ listen = "127.0.0.1:19999", tls = { certificate = "station.pem", key = "station.key", trust = "trust.pem" } }]
 poll_s = 1
 command = [{ name = "cap", fact = "cap", row = { inverter = "i1" }, column = "kw", range = [0, 100], dnp3 = 0 }]
@@ -26,32 +29,29 @@ def certify(name: str, signer: str = "", key: str = CURVE, days: int = 9, is_aut
         subprocess.run(["openssl", *line.split()], check=True, capture_output=True)
 
 
-def connect(name: str, version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_3) -> Master:
+def connect(name: str, version: ssl.TLSVersion = ssl.TLSVersion.TLSv1_3) -> Dnp3Master:
     context = ssl.create_default_context(cafile="authority.pem")
     context.check_hostname, context.maximum_version = False, version
     if name:
         context.load_cert_chain(f"{name}.pem", f"{name}.key")
-    return Master(link=context.wrap_socket(socket.create_connection(("127.0.0.1", 19999), 14)))
+    return Dnp3Master(link=context.wrap_socket(socket.create_connection(("127.0.0.1", 19999), 14)))
 
 
 def sets(name: str, kw: int, version: ssl.TLSVersion) -> bool:
     try:
         master = connect(name, version)
         return master.call(DIRECT, analog(0, kw))[-1] == 0
-    except (OSError, IndexError):
+    except (OSError, Void):
         return False
 
 
-def hears(master: Master, kw: float) -> bool:
+def hears(master: Dnp3Master, kw: float) -> bool:
     """Confirms reports until one has that value."""
-    try:
-        while True:
-            fragment = master.fragment()
-            master.send_fragment(bytes([0xC0 | fragment[0] & 0x1F, 0]))
+    with contextlib.suppress(OSError):
+        while fragment := master.fragment(now() + 14):
             if fragment[1] == UNSOLICITED and struct.pack("<Bf", 1, kw) in fragment:
                 return True
-    except OSError:
-        return False
+    return False
 
 
 def tls(poletop: str) -> Findings:
@@ -78,11 +78,11 @@ def tls(poletop: str) -> Findings:
             yield f"{version.name}: `{name}` is not", not sets(name, kw := kw + 1, version) and f"kw={kw}" not in street.must("facts"), ""
     with socket.create_connection(("127.0.0.1", 19999)) as plain:
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-        Master(link=plain).send(DIRECT, analog(0, 99))
+        Dnp3Master(link=plain).send(DIRECT, analog(0, 99))
         yield "nor is a master with no TLS", not until(lambda: street.limit(1) == 99, 2), ""
     master = connect("signed")
     yield "a long response has every point", (count := master.call(READ, bytes([30, 1, 6])).count(struct.pack("<Bi", 1, 100))) == MANY, count
-    master.call(ENABLE_UNSOLICITED, bytes([60, 3, 6]))
+    master.call(ENABLE, bytes([60, 3, 6]))
     street.must("put cap inverter=i3 kw=33")
     yield "a change is reported unasked", hears(master, 33), ""
     master.link.shutdown(socket.SHUT_RDWR)

@@ -9,8 +9,6 @@ from functools import partial
 from pathlib import Path
 from time import sleep
 
-from rig.grid import address
-
 from .bench import Bench, Case, Client, Findings, Readings, needs, now, until
 
 FOLDER = Path(__file__).resolve().parents[4] / "cases"
@@ -39,12 +37,11 @@ class Documented(Bench):
         self.case = FOLDER / name
         shutil.copytree(self.case / "grid", "grid")
         self.tables = {path.stem: {row["id"]: row for row in rows(path) if "id" in row} for path in Path("grid").iterdir()}
-        self.rows = {it: f"{row['substation']},{row['kind']}" for it, row in self.tables["controller"].items()}
-        self.controllers = list(self.rows)
+        self.hosts.clear()
         self.addresses.clear()
-        self.addresses.update({it: address(n) for n, it in enumerate(self.controllers)})
+        self.add({it: f"{row['substation']},{row['kind']}" for it, row in self.tables["controller"].items()})
         self.init()
-        self.kinds = dict(re.findall(r"^output\s+(\w+)\((?:\w+: )?(\w+)", "".join(it.read_text() for it in self.case.glob("*.rules")), re.MULTILINE))
+        self.table_of = dict(re.findall(r"^output\s+(\w+)\((?:\w+: )?(\w+)", "".join(it.read_text() for it in self.case.glob("*.rules")), re.MULTILINE))
         self.gateways = [f"{it.parent.name}/{it.name}" for it in Path("cluster/gateways").glob("*/*")]
         self.readings: dict[str, Readings] = {}
         self.wanted: dict[tuple[str, str], float] = {}
@@ -69,7 +66,7 @@ class Documented(Bench):
                 key, *values = row.items()
                 found.setdefault(self.gateway_of("/".join(key)), {})["/".join(key), path.stem] = {column: float(value) for column, value in values}
         self.readings = dict(found)
-        self.wanted = {(f"{self.kinds[it['output']]}/{it['device']}", it["output"]): float(it["value"]) for it in rows(self.case / f"expected/{name}.csv") if it["value"]}
+        self.wanted = {(f"{self.table_of[it['output']]}/{it['device']}", it["output"]): float(it["value"]) for it in rows(self.case / f"expected/{name}.csv") if it["value"]}
 
     def wrong(self) -> list[str]:
         return [f"{key} has {held} for {value}" for key, value in self.wanted.items() if (held := self.clients[self.gateway_of(key[0])].held(*key)) != value]

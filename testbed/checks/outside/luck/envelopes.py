@@ -33,13 +33,13 @@ class Street(Bench):
         self.inverters = {"i0": "a", "i1": "b", "i2": "c", "i3": "a"} | {f"x{n}": "abc"[n % 3] for n in range(more)}
         self.gateways = ["bus/a", "bus/b", "bus/c"]
         self.readings: Readings = {}
-        self.lay_out()
+        self.model()
         self.start(*self.controllers, *self.gateways)
         self.clients = {it: Client(self, it, [it, *(f"inverter/{name}" for name in self.inverters)], lambda: self.readings) for it in self.gateways}
         self.deploy(PROGRAM)
         needs(lambda: all(self.limit(it) == FREE for it in self.inverters), "control")
 
-    def lay_out(self) -> None:
+    def model(self) -> None:
         self.init(bus=["id,controller", "a,p1", "b,p2", "c,p3"], inverter=["id,bus", *(f"{it},{bus}" for it, bus in self.inverters.items())])
 
     def start(self, *nodes: str) -> None:
@@ -50,7 +50,7 @@ class Street(Bench):
 
     def move(self, inverter: str, bus: str) -> None:
         self.inverters[inverter] = bus
-        self.lay_out()
+        self.model()
         self.must("deploy --grid cluster/grid --yes --timeout 30s")
 
     def limit(self, inverter: str) -> float | None:

@@ -24,7 +24,7 @@ FEEDERS, BUSES, INVERTERS = ("f", "g", "h"), [f"b{n}" for n in range(11)], [f"i{
 class Invented(Bench):
     def __init__(self, poletop: str, seed: int) -> None:
         super().__init__(poletop, abroad=[f"{area}{n}" for area in "qr" for n in "123"])
-        self.rows |= {"q1": "q,substation", "r1": "r,substation"}
+        self.kinds |= {"q1": "substation", "r1": "substation"}
         self.dice = dice = random.Random(seed)
         self.buses = {bus: (FEEDERS[n % 3], "pqr"[n % 3] + dice.choice("123")) for n, bus in enumerate(BUSES)}
         self.inverters = {it: (dice.choice(BUSES), dice.randint(1, 9)) for it in INVERTERS[:18]}
@@ -33,14 +33,14 @@ class Invented(Bench):
         self.readings: dict[tuple[str, str], float] = {(f"{kind}/{it}", name): self.draw(name) for name, kind in INPUTS.items() for it in self.ids[kind]}
         self.gateways = [f"feeder/{it}" for it in FEEDERS] + [f"bus/{it}" for it in BUSES]
         self.remembers = False
-        self.lay_out()
+        self.model()
         self.start(*self.controllers, *self.gateways)
         self.clients = {it: Client(self, it, [it, *(f"inverter/{n}" for n in INVERTERS)], partial(self._measure, it)) for it in self.gateways}
 
     def draw(self, name: str) -> float:
         return self.dice.choice(VALUES.get(name, ANY))
 
-    def lay_out(self) -> None:
+    def model(self) -> None:
         members = [[bus for bus, (feeder, _) in self.buses.items() if feeder == it] for it in FEEDERS]
         self.init(feeder=["id,controller", "f,p1", "g,q1", "h,r1"], bus=["id,feeder,controller", *(f"{bus},{feeder},{pole}" for bus, (feeder, pole) in self.buses.items())],
                   line=["to_bus,from_bus", *(f"{bus},{buses[n // 2]}" for buses in members for n, bus in enumerate(buses) if n)],
@@ -141,7 +141,7 @@ class Invented(Bench):
             self.buses[bus] = dice.choice(FEEDERS), self.buses[bus][1]
         else:
             self.buses[bus] = self.buses[bus][0], dice.choice("pqr") + dice.choice("123")
-        self.lay_out()
+        self.model()
         self.must("deploy --grid cluster/grid --yes --insist --timeout 30s")
         return f"{how}: {inverter}, {bus} {self.buses[bus]}"
 
@@ -156,8 +156,8 @@ class Invented(Bench):
         name = device.split("/")[1]
         why = self.run(f"why {name}")
         wrong = [f"why {device}: {why.stdout[:300]} {why.stderr}"] if why.returncode or "WRONG" in why.stdout or "not be traced" in why.stdout else []
-        if not until(lambda: abs(float(self.rows_of(output)[name][0]) - wanted[device, output]) <= abs(wanted[device, output]) * 1e-14, 2):
-            wrong.append(f"watch {output} {name}: {self.rows_of(output)[name]} for {wanted[device, output]}")
+        if not until(lambda: abs(float(self.rows(output)[name][0]) - wanted[device, output]) <= abs(wanted[device, output]) * 1e-14, 2):
+            wrong.append(f"watch {output} {name}: {self.rows(output)[name]} for {wanted[device, output]}")
         return wrong
 
 

@@ -43,13 +43,13 @@ class Order:
 class Overridden(Bench):
     def __init__(self, poletop: str, seed: int = 0) -> None:
         super().__init__(poletop, "standard", ["q1", "q2", "q3"])
-        self.rows["q1"] = "q,substation"
+        self.kinds["q1"] = "substation"
         self.dice, self.most, self.count = random.Random(seed), 9, 0
         self.buses = {"b0": ("f", "p1"), "b1": ("f", "p2"), "b2": ("g", "p2"), "b3": ("g", "p3"), "b4": ("h", "q2"), "b5": ("h", "q3")}
         self.inverters = {it: f"b{n % 6}" for n, it in enumerate(INVERTERS[:10])}
         self.orders: dict[str, Order] = {}
         self.gateways = [f"bus/{bus}" for bus in self.buses]
-        self.lay_out()
+        self.model()
         self.start(*self.controllers, *self.gateways)
         self.clients = {it: Client(self, it, [it, *(f"inverter/{n}" for n in INVERTERS)], partial(self._measure, it)) for it in self.gateways}
         self.deploy(PROGRAM.format(most=9, failsafe=4))
@@ -60,7 +60,7 @@ class Overridden(Bench):
     def _measure(self, bus: str) -> Readings:
         return {(bus, "voltage"): {"pu": 1}}
 
-    def lay_out(self) -> None:
+    def model(self) -> None:
         self.init(feeder=["id,controller", "f,p1", "g,p2", "h,q1"], bus=["id,feeder,controller", *(f"{bus},{feeder},{pole}" for bus, (feeder, pole) in self.buses.items())],
                   inverter=["id,bus", *(f"{it},{bus}" for it, bus in self.inverters.items())])
 
@@ -115,7 +115,7 @@ class Overridden(Bench):
         dice, bus = self.dice, f"b{self.dice.randrange(6)}"
         self.inverters = self.inverters | {it: f"b{dice.randrange(6)}" for it in dice.sample(INVERTERS[6:], 2)}
         self.buses = self.buses | {bus: (dice.choice("fgh"), dice.choice([self.buses[bus][1], "p1", "q2"]))}
-        self.lay_out()
+        self.model()
         self.save("deploy --grid cluster/grid --yes")
         self.cover()
 
@@ -306,7 +306,7 @@ def corners(poletop: str) -> Findings:
     bench.limit_disks("bus/b1")
     bench.start("bus/b1")
     sleep(4)
-    bench.fill_disk("bus/b1")
+    bench.disk("bus/b1").fill()
     said = bench.save("override full limit --at-most 2 --on inverter/i1 --reason work")
     yield "a gateway with a full disk obeys", soon(2, "i1"), said
     bench.free_disks()

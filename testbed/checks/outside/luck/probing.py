@@ -3,19 +3,19 @@ import signal
 import subprocess
 from functools import partial
 
+from rig.modbus import Device, Line
+
 from .bench import Case, Findings, now, until
-from .modbus import Device, Line
 from .sunspec import Inverter
 from .yard import each
 
 
 def probe(poletop: str) -> Findings:
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     signal.signal(signal.SIGINT, signal.SIG_DFL)  # A run in the background would pass on that these are ignored.
     signal.signal(signal.SIGHUP, signal.SIG_DFL)
 
     def begin(device: Device | str, *flags: str) -> subprocess.Popen[str]:
-        place = device if isinstance(device, str) else device.listen().split('"')[1]
+        place = device if isinstance(device, str) else device.address
         return subprocess.Popen([poletop, "probe", place, *flags], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
 
     def judges(device: Device | str, status: int, *flags: str) -> tuple[bool, str]:

@@ -7,9 +7,11 @@ from itertools import pairwise
 from math import inf
 from time import sleep
 
+from rig.modbus import Device, Line, framed
+from rig.sunspec import NO_I16, NO_U16
+
 from .bench import Case, Findings, needs, now, until
-from .modbus import Device, Line, framed
-from .sunspec import ABSENT, ABSENT_SIGNED, Inverter
+from .sunspec import Inverter
 from .yard import Yard, each, traces
 
 # 40% over 1.08 pu, and otherwise 100%. The fail-safe is 0.
@@ -31,17 +33,17 @@ GLITCHES: dict[str, tuple[int, Sequence[float], dict[int, int]]] = {
     "zeros_701": (701, HIGH, ZEROS_701),
     "volts_zero": (103, HIGH, dict.fromkeys((8, 9, 10), 0)),
     "volts_zero_701": (701, HIGH, dict.fromkeys(LOW_701, 0)),
-    "ones": (103, HIGH, dict.fromkeys(range(50), ABSENT)),
+    "ones": (103, HIGH, dict.fromkeys(range(50), NO_U16)),
     "scale_small": (103, HIGH, {11: -2}),
-    "scale_absent": (103, HIGH, {11: ABSENT_SIGNED}),
+    "scale_absent": (103, HIGH, {11: NO_I16}),
     "asleep": (103, HIGH, LOW | {36: 2}),
     "off": (103, HIGH, LOW | {36: 1}),
     "asleep_701": (701, HIGH, LOW_701 | {2: 1}),
     "off_701": (701, HIGH, LOW_701 | {1: 0, 2: 0}),
     "high_phase_zero": (103, (1, 1.1, 1), {9: 0}),
-    "high_phase_absent": (103, (1, 1, 1.1), {10: ABSENT}),
+    "high_phase_absent": (103, (1, 1, 1.1), {10: NO_U16}),
     "high_phase_zero_701": (701, (1, 1.1, 1), {68: 0}),
-    "high_phase_absent_701": (701, (1, 1, 1.1), {91: ABSENT}),
+    "high_phase_absent_701": (701, (1, 1, 1.1), {91: NO_U16}),
     "split_phase_zero": (102, (1, 1.1), {9: 0}),
 }
 
@@ -78,7 +80,7 @@ class StandsByAtZero(Inverter):
         super().__init__(kind, HIGH)
         self.idle = idle
 
-    def read(self, address: int, count: int) -> Sequence[int]:
+    def read(self, address: int, count: int) -> list[int]:
         self.forced = self.idle if self.percent() == 0 else {}
         return super().read(address, count)
 
@@ -86,13 +88,13 @@ class StandsByAtZero(Inverter):
 def sound_inverters(poletop: str) -> Findings:
     """None of these is at fault, so each must be controlled by its highest phase."""
     kinds: dict[str, tuple[int, Sequence[float], dict[int, int], int]] = {
-        "no_state": (103, HIGH, {36: ABSENT}, 40), "throttled": (103, HIGH, {36: 5}, 40), "throttled_701": (701, HIGH, {2: 4}, 40),
-        "no_state_701": (701, HIGH, dict.fromkeys((1, 2, 3), ABSENT), 40),
+        "no_state": (103, HIGH, {36: NO_U16}, 40), "throttled": (103, HIGH, {36: 5}, 40), "throttled_701": (701, HIGH, {2: 4}, 40),
+        "no_state_701": (701, HIGH, dict.fromkeys((1, 2, 3), NO_U16), 40),
         "single_with_zeros": (101, HIGH[:1], {9: 0, 10: 0}, 40), "split_with_zero": (102, (1, 1.1), {10: 0}, 40),
         "single_as_103": (103, HIGH[:1], {}, 40), "single_as_103_with_zeros": (103, HIGH[:1], {9: 0, 10: 0}, 40),
-        "single_701_with_zeros": (701, HIGH[:1], {0: 0, 68: 0, 91: 0}, 40), "only_mean_701": (701, HIGH, dict.fromkeys((45, 68, 91), ABSENT), 40),
+        "single_701_with_zeros": (701, HIGH[:1], {0: 0, 68: 0, 91: 0}, 40), "only_mean_701": (701, HIGH, dict.fromkeys((45, 68, 91), NO_U16), 40),
         "phase_c": (103, (0.97, 0.98, 1.109), {}, 40), "phase_b_701": (701, (0.97, 1.109, 0.98), {}, 40),
-        "no_mean_701": (701, (0.97, 0.98, 1.109), {14: ABSENT}, 40), "sag": (103, (0.85, 0.85, 0.85), {}, 100), "swell": (103, (1.22, 1.2, 1.2), {}, 40),
+        "no_mean_701": (701, (0.97, 0.98, 1.109), {14: NO_U16}, 40), "sag": (103, (0.85, 0.85, 0.85), {}, 100), "swell": (103, (1.22, 1.2, 1.2), {}, 40),
         "no_power": (103, HIGH, {12: 0}, 40), "draws_power": (103, HIGH, {12: -20}, 40)}
     inverters = {name: Inverter(kind, pu) for name, (kind, pu, _, _) in kinds.items()}
     for name, (_, _, forced, _) in kinds.items():
@@ -122,8 +124,8 @@ def sound_inverters(poletop: str) -> Findings:
 class Stamping(Inverter):
     """Its power, in watts, is the time of the measurement."""
 
-    def read(self, address: int, count: int) -> Sequence[int]:
-        self._measure()
+    def read(self, address: int, count: int) -> list[int]:
+        self.measure()
         self.forced = {8 if self.kind == 701 else 12: stamp(self.measured)}
         return super().read(address, count)
 
@@ -142,7 +144,7 @@ class Meter(Device):
         self.pu: Sequence[float] = (1,)
         self.registers[900] = 5
 
-    def read(self, address: int, count: int) -> Sequence[int]:
+    def read(self, address: int, count: int) -> list[int]:
         if (measured := min(now(), self.frozen_at) // self.period * self.period) > self.measured:
             self.measured = measured
             self.registers |= {0: stamp(measured), 100: stamp(measured), 1: round(self.pu[0] * 1000)}
@@ -179,7 +181,7 @@ def slow_devices(poletop: str, moving: bool = False) -> Findings:
     for name, device in devices.items():
         device.period, device.delay, device.lag = paces[name.rsplit("_", 1)[0]]
         if isinstance(device, Meter):
-            yard.wire_map(name, device.listen(), Meter.MAP)
+            yard.wire_map(name, device.place, Meter.MAP)
         else:
             yard.wire_inverter(name, device)
     yard.up(STAMPS.format(moving=int(moving)))
@@ -211,9 +213,10 @@ def slow_sensors(poletop: str, fault: str) -> Findings:
     """Each inverter is its own sensor, and is slow in a way of its own. It must follow its voltage with no fail-safe, though poles fail or facts change."""
     inverters = {name: Inverter(701 if name.endswith("701") else 103) for name in ("quick", "second", "wanders", "late", "late_701", "serial")}
     yard = Yard(poletop, inverters, "standard")
+    delays = {name: 0.3 * name.startswith("late") for name in inverters}
     for name, inverter in inverters.items():
         inverter.period = 1 if name.startswith(("second", "wanders")) else 0.05
-        inverter.delay = partial(float, 0.3 * name.startswith("late"))
+        inverter.delay = delays[name]
         yard.wire_inverter(name, inverter, Line({1: inverter}, 9600).place(1) if name.endswith("serial") else "")
     yard.up(CURTAIL + """fact cap(; kw: number) everywhere.\nlimit(I, Kw) if inverter(I, B), voltage(B, _), cap(Kw).
             output shown(lamp; n: number) at lamp.\nfailsafe shown(L, -1) if lamp(L, _, _).
@@ -238,7 +241,7 @@ def slow_sensors(poletop: str, fault: str) -> Findings:
     for name, trace in seen.items():
         drops, lapses = sum(percent == 0 for _, percent in trace), sum(it.at > began and it.source != "rule" for it in yard.lamps.of(f"lamp/{name}", "shown"))
         yield f"{name} never fails safe", not drops and not lapses, f"{drops} drops, {lapses} at another pole"
-        yield f"{name} holds no limit for over 2 s after its voltage has stepped", max(waits[name]) <= 2.05 + inverters[name].delay(), waits[name]
+        yield f"{name} holds no limit for over 2 s after its voltage has stepped", max(waits[name]) <= 2.05 + delays[name], waits[name]
 
 
 TIMED = """input voltage(bus; pu: number) at bus.
@@ -256,7 +259,7 @@ def timers(poletop: str, is_sunspec: bool) -> Findings:
     devices: dict[str, Inverter | Meter] = {name: Inverter() if is_sunspec else Meter() for name in paces}
     yard = Yard(poletop, devices)
     for name, device in devices.items():
-        place = Line({1: device}).place(1) if name == "serial" else device.listen()
+        place = Line({1: device}).place(1) if name == "serial" else device.place
         if isinstance(device, Meter):
             yard.wire_map(name, place, Meter.MAP.split("[output")[0])
         else:
@@ -337,7 +340,7 @@ def equal_registers(poletop: str) -> Findings:
             super().__init__()
             self.slow, self.idles, self.owed = slow, idles, 0.0
 
-        def read(self, address: int, count: int) -> Sequence[int]:
+        def read(self, address: int, count: int) -> list[int]:
             is_idle = address < 1000 if self.idles == "always" else now() % 4 < 2.5 or (self.idles == "first" and address == 0)
             return [0 if is_idle else address + 100 + int(now() * 5) % 50]
 

@@ -1,9 +1,10 @@
 """A saved change is in force within 5 s at every device that can be reached, whatever has become of the other gateways."""
 import signal
-import subprocess
 from collections.abc import Callable
 from functools import partial
 from time import sleep
+
+from rig.links import drop_too
 
 from .bench import KEEPERS, POLES, Bench, Case, Client, Findings, background, needs, now, until, write
 
@@ -94,7 +95,7 @@ class Feeders:
 
     def harm(self) -> None:
         bench = self.bench
-        others = [node for node in bench.addresses if node in bench.rows]
+        others = bench.controllers
         bench.kill("bus/killed_x", *ABROAD)
         bench.send(signal.SIGSTOP, "bus/paused_x")
         bench.network.cut(["bus/cut_x"], others)
@@ -213,7 +214,7 @@ def counted_as_behind(poletop: str) -> Findings:
     needs(lambda: client.held("inverter/a", "limit") == 1000, "control")
     yield "none is behind at first", until(lambda: bench.ask("status")["outdated_devices"] == 0, 5), ""
     for pole in ABROAD:  # Questions pass, but a slice is too long.
-        subprocess.run(["nft", f"add rule ip rig links ip daddr {bench.addresses[pole]} udp length > 400 drop"], check=True)
+        drop_too(f"ip daddr {bench.hosts[pole]} udp length > 400")
     bench.must("put mark feeder=f n=1")
     sleep(12)
     is_behind, status = client.held("inverter/a", "limit") == 1000, bench.run("status").stdout
@@ -242,8 +243,8 @@ def own_path(poletop: str, half: int, links: str = "standard") -> Findings:
         "its pole is paused": lambda _: bench.send(signal.SIGSTOP, "p1"),
         "its pole and a standby are paused": lambda _: bench.send(signal.SIGSTOP, "p1", "p2"),
         "it reaches only keepers": lambda _: cut(["bus/a"], poles),
-        "its pole's disk is full": lambda _: bench.fill_disk("p1"),
-        "its own disk is full": lambda _: bench.fill_disk("bus/a"),
+        "its pole's disk is full": lambda _: bench.disk("p1").fill(),
+        "its own disk is full": lambda _: bench.disk("bus/a").fill(),
         "its link loses a fifth": lambda _: cut(["bus/a"], bench.controllers, percent=20),
         "the leader dies as it answers": lambda _: None}
     for n, (name, harm) in enumerate(list(harms.items())[half::2], 1):

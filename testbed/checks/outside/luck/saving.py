@@ -44,7 +44,7 @@ class Street(Bench):
     def at_the_prompt(self, line: str, meanwhile: Callable[[], object]) -> tuple[int, str]:
         """Runs a command at a terminal, does something else while it asks, and then says yes."""
         near, far = os.openpty()
-        command = subprocess.Popen([self.poletop, *line.split()], stdin=far, stdout=far, stderr=far, env=self._environment())
+        command = subprocess.Popen([self.poletop, *line.split()], stdin=far, stdout=far, stderr=far, env=self.environment())
         said = b""
         while b"[y/N]" not in said:
             said += os.read(near, 1 << 16)

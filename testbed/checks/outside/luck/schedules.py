@@ -34,13 +34,13 @@ class Scheduled(Overridden):
         self.to_unix = time.time() - now()
         super().__init__(poletop, seed)
 
-    def deploy(self, program: str, flags: str = "--grid cluster/grid --yes") -> None:
-        super().deploy(program + RULES, flags)
+    def deploy(self, program: str, flags: str = "--grid cluster/grid --yes") -> str:
+        return super().deploy(program + RULES, flags)
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
-            if node not in self.rows and "trust_clock" not in (text := self.config(node).read_text()):
-                write(self.config(node), "trust_clock = true", text)
+            if self.is_gateway(node) and "trust_clock" not in self.config(node).read_text():
+                self.configure(node, trust_clock=True)
             self.starts.append((node, now()))
         super().start(*nodes)
 

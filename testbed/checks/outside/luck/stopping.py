@@ -45,13 +45,13 @@ class Room(Overridden):
         self.spawn("scada", "scada points.toml --profile cluster/operators/operate.toml")
         self.spawn("console", "console --no-open")
         needs(lambda: "Modbus" in Path("scada.log").read_text() and "login=" in Path("console.log").read_text(), "the outstation and the console")
-        self.host, code = re.findall(r"http://(\S+?)/#login=(\S+)", Path("console.log").read_text())[0]
+        self.console, code = re.findall(r"http://(\S+?)/#login=(\S+)", Path("console.log").read_text())[0]
         self.token = ""
         self.token = self.post("/local/session", code=code)
 
     def post(self, path: str, **body: object) -> Any:
-        connection = http.client.HTTPConnection(self.host, timeout=40)
-        connection.request("POST", path, json.dumps(body), {"Content-Type": "application/json", "Origin": f"http://{self.host}", "Authorization": f"Bearer {self.token}"})
+        connection = http.client.HTTPConnection(self.console, timeout=40)
+        connection.request("POST", path, json.dumps(body), {"Content-Type": "application/json", "Origin": f"http://{self.console}", "Authorization": f"Bearer {self.token}"})
         return json.load(connection.getresponse())
 
     def by_console(self, is_on: bool) -> bool:

@@ -6,8 +6,9 @@ from functools import partial
 from pathlib import Path
 from time import sleep
 
+from rig.modbus import Device
+
 from .bench import KEEPERS, POLES, Bench, Case, Client, Findings, Readings, needs, now, until, write
-from .modbus import Device
 
 PROGRAM = """table bus(id; controller) at controller.
 table relay(id; bus) at bus.
@@ -35,7 +36,7 @@ class Lived(Bench):
         self.init(bus=["id,controller", "a,p1", "b,p2"], relay=["id,bus", *(f"{name},a" for name in RELAYS)], breaker=["id,bus", "k,b"], cap=["relay,kw", "freed,5", "modelled,60"])
         self.breaker, self.fault = Device(), 1
         write("map.toml", "signs_of_life = []", "[input.flow]", "kw = { address = 9 }", "[output.close]", "address = 2", "read_back = false")
-        self.wire("bus/b", "[[modbus]]", 'device = "breaker/k"', self.breaker.listen(), f'map = "{os.path.abspath("map.toml")}"')
+        self.wire("bus/b", "[[modbus]]", 'device = "breaker/k"', self.breaker.place, f'map = "{os.path.abspath("map.toml")}"')
         self.nodes = [*self.controllers, "bus/a", "bus/b"]
         self.start(*self.nodes)
         self.client = Client(self, "bus/a", [f"relay/{name}" for name in RELAYS], self._measure)
@@ -56,14 +57,14 @@ class Lived(Bench):
     def limits(self) -> dict[str, float | None]:
         return {name: self.client.held(f"relay/{name}", "limit") for name in RELAYS}
 
-    def history(self) -> list[tuple[int, str, str]]:
+    def records(self) -> list[tuple[int, str, str]]:
         return [(it["revision"], it["what"], it["statement"]) for it in self.ask("history --last 5000 --timeout 40s")["records"]]
 
     def is_whole(self, history: list[tuple[int, str, str]], since: float) -> Findings:
-        yield "the history is whole", self.history()[:len(history)] == history, f"{len(history)} records"
+        yield "the history is whole", self.records()[:len(history)] == history, f"{len(history)} records"
         yield "control is as it was", until(lambda: self.client.of("relay/plain", "limit")[-1].at > since and self.limits() == RELAYS, 30), self.limits()
         self.must("put cap relay=capped kw=40 --id once")
-        yield "an old id is not applied again", sum('"once"' in (it[2] or "") for it in self.history()) == 1, ""
+        yield "an old id is not applied again", sum('"once"' in (it[2] or "") for it in self.records()) == 1, ""
         yield "a revoked operator stays so", self.run("facts", "view").returncode != 0, ""
         self.must("delete cap relay=timed")
         self.must("rollback --yes")
@@ -79,7 +80,7 @@ class Lived(Bench):
 
 def upgrade(poletop: str, how: str) -> Findings:
     bench = Lived(os.environ["POLETOP_BEFORE"], puts=1100 * (how == "archive"))
-    history, since = bench.history(), now()
+    history, since = bench.records(), now()
     bench.poletop = poletop
     if how in ("rolling", "gateways_first"):
         for node in bench.nodes[::1 if how == "rolling" else -1]:
@@ -102,7 +103,7 @@ def restore(poletop: str, keepers: str, field: str, revokes: bool = False) -> Fi
     """Much is saved after a backup. The keepers then go on running or are lost, once or twice, while the field runs or is off."""
     bench = Lived(poletop)
     bench.must("backup night.backup")
-    history, whole = bench.history(), Path("night.backup").read_bytes()
+    history, whole = bench.records(), Path("night.backup").read_bytes()
     for name, content in {"short": whole[:-20], "flipped": whole[:999] + bytes([whole[999] ^ 1]) + whole[1000:], "empty": b""}.items():
         Path(name).write_bytes(content)
         yield f"a backup that is {name} is refused", bench.run(f"restore {name} --yes").returncode == 1, ""

@@ -12,7 +12,7 @@ from itertools import groupby, pairwise
 from time import sleep
 from typing import TypeVar
 
-from rig.grid import PORT
+from rig.cluster import PORT
 
 from .bench import Bench, Case, Client, Findings, Readings, Write, needs, now
 from .yard import each
@@ -75,17 +75,17 @@ class Storm(Bench):
     def __init__(self, poletop: str, grid: str, links: str = "standard") -> None:
         super().__init__(poletop, links, [f"{area}{n}" for area in "qr" for n in "123"] * (grid == "areas"))
         self.began, self.feeders = now(), GRIDS[grid]
-        self.poles = {f"bus/{feeder}{n}": pole for feeder, (_, poles) in self.feeders.items() for n, pole in enumerate(poles.split())}
-        self.gateways = list(self.poles)
+        self.pole_of = {f"bus/{feeder}{n}": pole for feeder, (_, poles) in self.feeders.items() for n, pole in enumerate(poles.split())}
+        self.gateways = list(self.pole_of)
         self.scope = {bus: [it for it in self.gateways if self.feeders[it[4]][0] == self.feeders[bus[4]][0]] for bus in self.gateways}
         self.witnesses = {bus: scope[::1 + (len(scope) - 1) // WITNESSES] for bus, scope in self.scope.items()}
-        self.lamps = {feeder: 0 for feeder in self.feeders if f"bus/{feeder}2" in self.poles}  # which of its first two buses has them
+        self.lamps = {feeder: 0 for feeder in self.feeders if f"bus/{feeder}2" in self.pole_of}  # which of its first two buses has them
         self.sent: dict[str, list[float]] = {bus: [] for bus in self.gateways}
         self.faults: list[tuple[float, float, str, str]] = []  # from, until, what, and to whom
         self.harmed: dict[str, object] = {}
         self.disks: dict[str, Callable[[], None]] = {}
         self.count = 0
-        self.lay_out()
+        self.model()
         self.start(*self.controllers, *self.gateways)
         self.clients = {bus: Client(self, bus, [bus, *(f"lamp/{bus[4]}{n}" for n in range(LAMPS))], partial(self._measure, bus)) for bus in self.gateways}
         self.deploy(self.program.format(edition=0), "--grid cluster/grid --yes --insist")
@@ -93,11 +93,11 @@ class Storm(Bench):
         sleep(3)
         self.ready = now()
 
-    def lay_out(self) -> None:
+    def model(self) -> None:
         weights = {bus: 100 ** some.index(bus) / 10 if bus in some else 0 for bus, some in self.witnesses.items()}
         shown = {feeder: [bus for bus in self.scope[f"bus/{feeder}0"] if bus[5] > "1"][-1][4:] for feeder in self.lamps}
         self.init(feeder=["id,controller,pool", *(f"{feeder},{poles[-2:]},{pool}" for feeder, (pool, poles) in self.feeders.items())],
-                  bus=["id,feeder,controller,weight", *(f"{bus[4:]},{bus[4]},{pole},{weights[bus]}" for bus, pole in self.poles.items())],
+                  bus=["id,feeder,controller,weight", *(f"{bus[4:]},{bus[4]},{pole},{weights[bus]}" for bus, pole in self.pole_of.items())],
                   lamp=["id,bus,shows,phase", *(f"{feeder}{n},{feeder}{at},{shown[feeder]},{n / 5}" for feeder, at in self.lamps.items() for n in range(LAMPS))],
                   mark=["feeder,n", *(f"{feeder},0" for feeder in self.feeders)])
 
@@ -125,7 +125,7 @@ class Storm(Bench):
     def fault(self, what: str, nodes: Sequence[str], lengths: Sequence[float] = (0, 0.3, 0.7, 1.2, 2.5, 4)) -> None:
         length = random.choice(lengths)
         with self.harming(what, nodes) as node:
-            others = [it for it in self.addresses if it != node]
+            others = [it for it in self.hosts if it != node]
             if what in ("kill", "term", "wipe", "old"):
                 self.kill(node, how=signal.SIGTERM if what == "term" else signal.SIGKILL)
                 if what == "wipe":
@@ -165,7 +165,7 @@ class Storm(Bench):
         with self.harming("swap", ["links"]):
             self.network.slow(random.Random(int(now() / 8)).sample(self.controllers, len(self.controllers) // 2), 0.2)
             for host in self.controllers:
-                self.network.cut([host], random.sample(list(self.addresses), len(self.addresses) // 4), False)
+                self.network.cut([host], random.sample(list(self.hosts), len(self.hosts) // 4), False)
             sleep(random.uniform(0.3, 1))
             self.network.heal()
 
@@ -184,7 +184,7 @@ class Storm(Bench):
     def lamps_move(self) -> None:
         with self.harming("move", ["operator"]):
             self.lamps = {feeder: 1 - at for feeder, at in self.lamps.items()}
-            self.lay_out()
+            self.model()
             self.run("deploy --grid cluster/grid --yes --insist")
         sleep(2)
 
@@ -224,7 +224,8 @@ class Storm(Bench):
         return found
 
     def near(self, at: float, seconds: float = 3) -> list[str]:
-        lag = max((lag for noted, lag in self.network.lags if at - 2 < noted < at + 1), default=0)
+        lags = [self.network.lags, *(client.lags for client in self.clients.values())]
+        lag = round(max((lag for each in lags for noted, lag in each if at - 2 < noted < at + 1), default=0), 3)
         faults = [f"{what} {node} {at - since:.2f} s ago, for {end - since:.1f}" for since, end, what, node in self.faults if since < at < end + seconds]
         return [f"THE RIG WAS {lag} s LATE"] * (lag > 0.1) + faults
 
@@ -314,7 +315,7 @@ def ceiling(poletop: str, grid: str) -> Findings:
         sleep(seconds)
         return round(int(subprocess.check_output(["nft", "list table ip count"], text=True).split("packets")[1].split()[0]) / seconds)
 
-    usual, network, nodes = rate(5), bench.network, list(bench.addresses)
+    usual, network, nodes = rate(5), bench.network, list(bench.hosts)
     troubles: dict[str, Callable[[], None]] = {
         "100 ms more": partial(network.slow, nodes, 0.05), "300 ms more": partial(network.slow, nodes, 0.15), "700 ms more": partial(network.slow, nodes, 0.35),
         "3 s more": partial(network.slow, nodes, 1.5), "half is lost": partial(network.cut, nodes, nodes, False, 50),

@@ -41,7 +41,7 @@ class Totals(Storm):
     def hosts_restart(self) -> None:
         """Under a hub all restart, since an area that alone has no host is rightly done without."""
         with self.harming("restart", ["hosts"]):
-            hosts = random.sample(self.controllers, len(self.controllers) if "q1" in self.rows else random.randint(3, 7))
+            hosts = random.sample(self.controllers, len(self.controllers) if "q1" in self.controllers else random.randint(3, 7))
             self.kill(*hosts)
             sleep(random.choice([0, 0.5, 1.5, 3]))
             for host in hosts:

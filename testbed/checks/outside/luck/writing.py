@@ -6,8 +6,10 @@ from itertools import pairwise
 from pathlib import Path
 from time import sleep
 
+from rig import modbus
+from rig.modbus import Line, Refusal
+
 from .bench import KEEPERS, Case, Findings, needs, now, until, write
-from .modbus import Device, Line, Refusal
 from .sunspec import Inverter
 from .yard import TABLES, Yard, each, traces
 
@@ -21,6 +23,10 @@ FLOW, LIMIT = "[input.flow]\nkw = { address = 9 }\n", "[output.limit]\naddress =
 BLIND = "read_back = false\n"
 
 
+class Device(modbus.Device):
+    hangs_up = False
+
+
 def reboots(poletop: str) -> Findings:
     """Each has a write-only limit, which it forgets. The `blink` of one is too short to be noticed."""
     outages = {"silent": 4, "hangs_up": 4, "brief": 1.2, "serial": 4, "no_input": 4, "no_input_hangs_up": 4, "idle": 4, "blink": 0, "wakes_slowly": 3}
@@ -28,7 +34,7 @@ def reboots(poletop: str) -> Findings:
     yard = Yard(poletop, devices)
     for name, device in devices.items():
         device.hangs_up = name.endswith("hangs_up")
-        yard.wire_map(name, Line({1: device}).place(1) if name == "serial" else device.listen(), FLOW * (not name.startswith("no_input")) + LIMIT + BLIND)
+        yard.wire_map(name, Line({1: device}).place(1) if name == "serial" else device.place, FLOW * (not name.startswith("no_input")) + LIMIT + BLIND)
     yard.up(FIXED)
     needs(lambda: all(it.registers.get(2) == 2 for it in devices.values()), "the limits")
     yard.must("put idle inverter=idle")
@@ -52,8 +58,8 @@ def reboots(poletop: str) -> Findings:
 def no_longer_written(poletop: str, because: str) -> Findings:
     """A write-only limit is written again now and then. That must end once it is no longer this gateway's to keep in force."""
     yard, device, twin = Yard(poletop, ["old", "heir"]), Device(), Device()
-    yard.wire_map("old", device.listen(), FLOW + LIMIT + BLIND)
-    yard.wire_map("old", twin.listen(), FLOW + LIMIT + BLIND, gateway="heir")
+    yard.wire_map("old", device.place, FLOW + LIMIT + BLIND)
+    yard.wire_map("old", twin.place, FLOW + LIMIT + BLIND, gateway="heir")
     yard.up(FIXED)
     needs(lambda: device.registers.get(2) == 2, "the limit")
     if because == "moved":
@@ -77,14 +83,14 @@ def silences(poletop: str) -> Findings:
     yard = Yard(poletop, devices)
     for name, device in devices.items():
         device.hangs_up = "closed" in name
-        place = Line({1: device}).place(1) if "serial" in name else device.listen()
+        place = Line({1: device}).place(1) if "serial" in name else device.place
         if isinstance(device, Inverter):
             yard.wire_inverter(name, device, place)
         else:
             yard.wire_map(name, place, FLOW + LIMIT)
     yard.up(FIXED)
 
-    def holds(device: Device, kw: int) -> bool:
+    def holds(device: modbus.Device, kw: int) -> bool:
         return device.percent() == 20 * kw if isinstance(device, Inverter) else device.registers.get(2) == kw
 
     needs(lambda: all(holds(it, 2) for it in devices.values()), "the limits")
@@ -102,7 +108,7 @@ def silences(poletop: str) -> Findings:
 
 
 class HidesItsSwitch(Inverter):
-    def read(self, address: int, count: int) -> Sequence[int]:
+    def read(self, address: int, count: int) -> list[int]:
         return [0 if at == self.switch else word for at, word in enumerate(super().read(address, count), address)]
 
 
@@ -193,7 +199,7 @@ class Sluggish(PointByPoint):
     def write(self, address: int, words: Sequence[int]) -> None:
         super().write(address, [words[0] // 100 * 100] if (address, len(words)) == (self.value, 1) else words)
 
-    def read(self, address: int, count: int) -> Sequence[int]:
+    def read(self, address: int, count: int) -> list[int]:
         words = list(super().read(address, count))
         if address <= self.value < address + count:
             words[self.value - address] = next((value // 100 * 100 for at, value in reversed(self.taken) if at < now() - 1.5), 10000)
@@ -234,7 +240,7 @@ def removals(poletop: str) -> Findings:
     devices = {name: Device() for name in names}
     yard = Yard(poletop, [*names, "heir"])
     for name, device in devices.items():
-        yard.wire_map(name, Line({1: device}).place(1) if name == "serial" else device.listen(), FLOW + LIMIT + BLIND * (name in ("blind", "moved")))
+        yard.wire_map(name, Line({1: device}).place(1) if name == "serial" else device.place, FLOW + LIMIT + BLIND * (name in ("blind", "moved")))
     yard.up(FIXED)
     needs(lambda: all(it.registers.get(2) == 2 for it in devices.values()), "the limits")
     sleep(2)
@@ -246,9 +252,9 @@ def removals(poletop: str) -> Findings:
     for name in names:
         write(yard.config(f"bus/{name}"), yard.config(f"bus/{name}").read_text().split("[[modbus]]")[0])
     Path("map_gone.toml").unlink()
-    yard.wire_map("readdressed", Device().listen(), FLOW + LIMIT)
-    yard.wire_map("renumbered", devices["renumbered"].place(), FLOW + LIMIT.replace("2", "3"))
-    yard.wire_map("moved", devices["moved"].place(), FLOW + LIMIT + BLIND, gateway="heir")
+    yard.wire_map("readdressed", Device().place, FLOW + LIMIT)
+    yard.wire_map("renumbered", devices["renumbered"].place, FLOW + LIMIT.replace("2", "3"))
+    yard.wire_map("moved", devices["moved"].place, FLOW + LIMIT + BLIND, gateway="heir")
     yard.must("deploy --grid cluster/grid --yes")
     yard.must("release inverter/moved")
     sleep(5)
@@ -305,7 +311,7 @@ def commands(poletop: str, keepers_restart: bool = False) -> Findings:
     yard = Yard(poletop, names)
     devices = {name: Fatal(yard) for name in names}
     for name, device in devices.items():
-        yard.wire_map(name, device.listen(), CLOSE)
+        yard.wire_map(name, device.place, CLOSE)
     yard.up(COMMANDED)
 
     def give(number: int, *fates: str) -> None:
@@ -357,7 +363,7 @@ def withheld(poletop: str) -> Findings:
     yard = Yard(poletop, names)
     devices = {name: Fatal(yard) for name in names}
     for name, device in devices.items():
-        yard.wire_map(name, device.listen(), CLOSE)
+        yard.wire_map(name, device.place, CLOSE)
         device.victim = f"bus/{name}"
     yard.up(COMMANDED)
     sleep(5)
@@ -399,14 +405,14 @@ def moved_switches(poletop: str) -> Findings:
     yard = Yard(poletop, [*names, *(f"{name}_heir" for name in names)])
     old, new = ({name: Device() for name in names} for _ in range(2))
     for name in names:
-        yard.wire_map(name, old[name].listen(), CLOSE)
-        yard.wire_map(name, new[name].listen() if "replaced" in name else old[name].place(), CLOSE, gateway=f"{name}_heir")
+        yard.wire_map(name, old[name].place, CLOSE)
+        yard.wire_map(name, new[name].place if "replaced" in name else old[name].place, CLOSE, gateway=f"{name}_heir")
     full = [f"bus/{name}" for name in names if "full" in name]
     yard.limit_disks(*full)
     yard.up(COMMANDED)
     sleep(5)
     for gateway in full:
-        yard.fill_disk(gateway)
+        yard.disk(gateway).fill()
     write("wanted.csv", "inverter,n", *(f"{name},1" for name in names))
     yard.must("put wanted --from wanted.csv")
     yield "a command is sent, even with a full disk", until(lambda: all(it.writes for it in old.values()), 5), [name for name in names if not old[name].writes]
@@ -420,7 +426,7 @@ def moved_switches(poletop: str) -> Findings:
     yard.must("release " + " ".join(f"inverter/{name}" for name in names if "released" in name))
     sleep(6)
     for name in (name for name in names if "later" in name):
-        yard.wire_map(name, new[name].listen(), CLOSE, gateway=f"{name}_heir")
+        yard.wire_map(name, new[name].place, CLOSE, gateway=f"{name}_heir")
         yard.start(f"bus/{name}_heir")
     sleep(10)
     status = yard.must("status")

@@ -31,7 +31,7 @@ class Yard(Bench):
         self.deploy(TABLES + program)
 
     def wire_inverter(self, name: str, inverter: Inverter, place: str = "", nominal_v: int = NOMINAL_V, more: str = "") -> None:
-        self.wire(f"bus/{name}", "[[sunspec]]", f'device = "inverter/{name}"', place or inverter.listen(), f"nominal_v = {nominal_v}", f'voltage_for = "bus/{name}"', more)
+        self.wire(f"bus/{name}", "[[sunspec]]", f'device = "inverter/{name}"', place or inverter.place, f"nominal_v = {nominal_v}", f'voltage_for = "bus/{name}"', more)
 
     def wire_map(self, name: str, place: str, register_map: str, gateway: str = "") -> None:
         write(f"{name}.toml", register_map if "signs_of_life" in register_map else f"signs_of_life = []\n{register_map}")

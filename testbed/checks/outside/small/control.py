@@ -14,7 +14,12 @@ from fractions import Fraction
 from pathlib import Path
 from time import sleep
 
-from .cluster import FIRST_PORT, KEEPERS, POLES, Cluster, Equipment, needs, now, packet_rate, shell, until, write
+from rig.cluster import KEEPERS, PORT
+from rig.files import write
+from rig.links import heal
+from rig.waiting import now, until
+
+from .setting import POLES, Equipment, Small, needs, packet_rate, shell
 
 HEAD = """table unit(id; controller) at controller.
 input v(unit; x: number) at unit.
@@ -48,7 +53,7 @@ def equip(c, x=0):
 
 
 def traffic(poletop):
-    c = Cluster(poletop, PEAK, unit=units(*POLES * 2)).up()
+    c = Small(poletop, PEAK, unit=units(*POLES * 2)).up()
     devices, rates = equip(c, 1), {}
     for hertz in (0, 5, 50, 200):
         for unit, device in zip(c.gateways, devices) if hertz else ():
@@ -87,10 +92,11 @@ def _narrow(_):
 
 def calendars(poletop):
     shell(f"cc -shared -fPIC -o calendar.so {Path(__file__).with_name('calendar.c')} -ldl")
-    c = Cluster(poletop, HEAD + "fact k(unit; n: number) at unit.\nhot(U) if v(U, X), X > 0.\nlate(U) if hot(U) for 3 s.\no(U, 9) if late(U).\n"
+    c = Small(poletop, HEAD + "fact k(unit; n: number) at unit.\nhot(U) if v(U, X), X > 0.\nlate(U) if hot(U) for 3 s.\no(U, 9) if late(U).\n"
                 "o(U, N) if k(U, N), v(U, _), not late(U).\no(U, 0) if v(U, _), not k(U, _), not late(U).", unit=units("p1"))
-    c.environment = {"LD_PRELOAD": os.path.abspath("calendar.so")}
-    years = {subprocess.check_output(["date", "+%Y"], env=c.environment) for _ in range(30)}
+    jumping = ["env", f"LD_PRELOAD={os.path.abspath('calendar.so')}"]
+    c.wrappers = dict.fromkeys(c.controllers + c.gateways, jumping)
+    years = {subprocess.check_output([*jumping, "date", "+%Y"]) for _ in range(30)}
     needs(lambda: len(years) > 2, "calendars jump")
     [device] = equip(c.up())
 
@@ -140,7 +146,7 @@ def arithmetic(poletop):
     formulas = {f"o{n}": _formula(rng, 3) for n in range(40)}
     rules = [f"output {name}(unit; n: number) at unit.\nfailsafe {name}(U, -1) if unit(U, _).\n{name}(U, {text}) if v(U, X), mean(Y)."
              for name, (text, _) in formulas.items()]
-    c = Cluster(poletop, "\n".join([*HEAD.splitlines()[:2], "mean(avg X) if v(_, X).", *rules]), unit=units(*POLES)).up()
+    c = Small(poletop, "\n".join([*HEAD.splitlines()[:2], "mean(avg X) if v(_, X).", *rules]), unit=units(*POLES)).up()
     devices = equip(c)
     for _ in range(6):
         xs = {unit: f"{rng.uniform(-9, 9):.6f}" for unit in c.gateways}
@@ -158,7 +164,7 @@ def arithmetic(poletop):
 
 
 def deploys(poletop):
-    c = Cluster(poletop, FACT, unit=units("p1")).up()
+    c = Small(poletop, FACT, unit=units("p1")).up()
     [device] = equip(c)
     c.must("put k unit=u1 n=7")
     write("plain.rules", HEAD, "o(U, 3) if v(U, _).")
@@ -181,7 +187,7 @@ def deploys(poletop):
 
 
 def overdue(poletop):
-    c = Cluster(poletop, FACT, ABROAD, unit=units("p1", "q1")).up()
+    c = Small(poletop, FACT, ABROAD, unit=units("p1", "q1")).up()
     devices = equip(c)
     for n, (unit, far) in enumerate(((0, POLES[:1]), (0, POLES), (1, ABROAD)), 1):
         c.cut(KEEPERS, far)
@@ -190,27 +196,23 @@ def overdue(poletop):
         sleep(10.5)
         has_it, status = devices[unit].value == n, c.run("status").stdout
         yield "P42", "a site has its revision, or is OVERDUE", has_it or "OVERDUE" in status, f"{far} cut off, has it: {has_it}"
-        c.heal()
+        heal()
         yield "P42", "OVERDUE ends after healing", until(lambda: devices[unit].value == n and "OVERDUE" not in c.run("status").stdout, 15), far
 
 
 def _lose_disks(poletop, is_empty=False, are_poles_off=False):
-    c = Cluster(poletop, FACT, ABROAD, unit=units("q1")).up()
+    c = Small(poletop, FACT, ABROAD, unit=units("q1")).up()
     [device] = equip(c)
     c.must("put k unit=u1 n=1")
     c.kill(*KEEPERS)
-    for keeper in KEEPERS:
-        shutil.copytree(c.folder(keeper) / "data", f"backup/{keeper}")
+    c.take_image(*KEEPERS)
     c.start(*KEEPERS)
     for n in (2, 3):
         c.must(f"put k unit=u1 n={n}")
     needs(lambda: device.value == 3, "the last fact")
     off = ABROAD if are_poles_off else ()
     c.kill(*KEEPERS, *off)
-    for keeper in KEEPERS:
-        shutil.rmtree(c.folder(keeper) / "data")
-        if not is_empty:
-            shutil.copytree(f"backup/{keeper}", c.folder(keeper) / "data")
+    c.wipe(*KEEPERS) if is_empty else c.restore_image(*KEEPERS)
     c.start(*KEEPERS)
     outcomes = [c.run(f"put k unit=u1 n={n}").returncode for n in (7, 8)]
     c.start(*off)
@@ -234,7 +236,7 @@ def old_disks_with_poles_off(poletop):
 
 
 def rates(poletop):
-    c = Cluster(poletop, HEAD + """state r(unit; x: 0..12 starts 0) at unit kept.
+    c = Small(poletop, HEAD + """state r(unit; x: 0..12 starts 0) at unit kept.
         rate r(U, 1) if unit(U, _), v("u2", X), X = 1.
         rate r(U, 7 * X) if unit(U, _), v("u2", X), abs(X) = 2.
         o(U, X) if r(U, X).""", unit=units("p1", "p2")).up()
@@ -257,7 +259,7 @@ def rates(poletop):
 
 
 def clocks(poletop):
-    c = Cluster(poletop, HEAD + "input clock(unit; day: number, hour: number) at unit.\no(U, D * 24 + H) if clock(U, D, H).", unit=units("p1", "p2"))
+    c = Small(poletop, HEAD + "input clock(unit; day: number, hour: number) at unit.\no(U, D * 24 + H) if clock(U, D, H).", unit=units("p1", "p2"))
     for unit, lines in (("u1", "trust_clock = false"), ("u2", 'trust_clock = true\ntime_zone = "CST6"')):
         path = c.folder(unit) / "gateway.toml"
         write(path, lines, path.read_text())
@@ -268,7 +270,7 @@ def clocks(poletop):
 
 
 def strangers(poletop):
-    c = Cluster(poletop, FACT, unit=units("p1")).up()
+    c = Small(poletop, FACT, unit=units("p1")).up()
     equip(c)
     c.must("init grid --out theirs")
     for profile, is_ours in (("cluster", True), ("theirs", False), (None, False)):
@@ -277,7 +279,7 @@ def strangers(poletop):
         if profile:
             context.load_cert_chain(f"{profile}/operators/administer.toml")
         try:
-            with context.wrap_socket(socket.create_connection(("127.0.0.1", FIRST_PORT), 5)) as link:
+            with context.wrap_socket(socket.create_connection(("127.0.0.1", PORT), 5)) as link:
                 link.sendall(b"GET /v1/status HTTP/1.1\r\nHost: keeper\r\n\r\n")
                 answer = link.recv(12)
         except OSError as error:
@@ -286,7 +288,7 @@ def strangers(poletop):
 
 
 def reasons(poletop):
-    c = Cluster(poletop, PEAK, unit=units(*POLES)).up()
+    c = Small(poletop, PEAK, unit=units(*POLES)).up()
     devices, xs = equip(c, 1), (0.911111, 1.023456, 0.933333)
     for unit, device, x in zip(c.gateways, devices, xs):
         device.readings = reading(unit, x)
@@ -301,7 +303,7 @@ def reasons(poletop):
 
 def slow_client(poletop):
     outputs = [f"output o{n}(unit; n: number) at unit.\nfailsafe o{n}(U, -1) if unit(U, _).\no{n}(U, X) if v(U, X)." for n in range(40)]
-    c = Cluster(poletop, "\n".join([*HEAD.splitlines()[:2], *outputs]), unit=units("p1")).up()
+    c = Small(poletop, "\n".join([*HEAD.splitlines()[:2], *outputs]), unit=units("p1")).up()
     [device] = equip(c)
     sleepers = [socket.socket(socket.AF_UNIX) for _ in range(5)]
     for sleeper in sleepers:
@@ -325,7 +327,7 @@ def slow_client(poletop):
 
 def orphans(poletop):
     own = "output own(unit; n: number) at unit.\nfailsafe own(U, -1) if unit(U, _).\nown(U, X) if v(U, X)."
-    c = Cluster(poletop, PEAK + own, ABROAD, unit=units(*POLES, *ABROAD)).up()
+    c = Small(poletop, PEAK + own, ABROAD, unit=units(*POLES, *ABROAD)).up()
     devices = equip(c, 1)
     sleep(5)
     since = now()
@@ -340,7 +342,7 @@ def orphans(poletop):
 
 
 def starts(poletop):
-    c = Cluster(poletop, FACT, unit=units("p1")).up()
+    c = Small(poletop, FACT, unit=units("p1")).up()
     [device] = equip(c)
     for down, most in (((), 3), (("p1",), 10), (("s1",), 10)):
         c.kill("u1", *down)

@@ -12,8 +12,13 @@ from datetime import datetime, timedelta, timezone
 from pathlib import Path
 from time import sleep
 
-from .cluster import KEEPERS, POLES, Cluster, Equipment, background, needs, now, shell, until, write
+from rig.cluster import KEEPERS
+from rig.files import write
+from rig.links import drop, heal
+from rig.waiting import background, now, until
+
 from .control import FACT, equip, units
+from .setting import POLES, Equipment, Small, needs, shell
 
 PROGRAM = """table feeder(id; controller) at controller.
 table bus(id; feeder, controller) at controller.
@@ -28,7 +33,7 @@ bright(I, Kw) if power(I, Kw), Kw > 9000.
 """
 
 
-class Room(Cluster):
+class Room(Small):
     """Three feeders, each with a bus and an inverter, and a historian."""
 
     def __init__(self, poletop):
@@ -48,7 +53,7 @@ class Room(Cluster):
         self.buses[n].readings = self.readings(n, **values)
 
     def start_historian(self):
-        self.serve("historian", "historian history --period 2s --look 1s").readline()
+        self.attend("historian", "historian history --period 2s --look 1s")
 
     def alarm(self, words):
         return next((it for it in json.loads(self.must("alarms --json"))["alarms"] if re.search(words, it["message"])), None)
@@ -74,9 +79,9 @@ def energy(poletop):
         sleep(7)
         c.start(*victims)
         sleep(3)
-    shell("echo 'table ip t { chain c { type filter hook input priority 0; ip protocol udp drop; }; }' | nft -f -")
+    drop("ip protocol udp")
     sleep(7)
-    c.heal()
+    heal()
     for _ in range(12):
         sleep(random.uniform(0.1, 2.5))
         c.kill("historian")
@@ -156,12 +161,11 @@ def damaged_file(poletop):
 
 
 def frames(poletop):
-    c = Cluster(poletop, FACT, unit=units("p1")).up()
+    c = Small(poletop, FACT, unit=units("p1")).up()
     equip(c)
     write("points.toml", 'modbus = { listen = "127.0.0.1:5020", masters = ["127.0.0.1"] }', 'iec104 = { listen = "127.0.0.1:2404" }',
           'command = [{ name = "k", fact = "k", row = { unit = "u1" }, column = "n", range = [1, 5], modbus = 0, ioa = 1 }]')
-    said = c.serve("scada", "scada points.toml")
-    said.readline(), said.readline()
+    c.attend("scada", "scada points.toml", lines=2)
 
     def call(link, frame):
         try:
@@ -189,8 +193,8 @@ def frames(poletop):
 
 
 def console(poletop):
-    c = Cluster(poletop, FACT, unit=units("p1")).up()
-    c.serve("console", "console --no-open")
+    c = Small(poletop, FACT, unit=units("p1")).up()
+    c.attend("console", "console --no-open", lines=0)
     host, code = until(lambda: re.search(r"http://(\S+?)/#login=(\S+)\n", Path("console.log").read_text()), 10).groups()
 
     def call(path, body=None):

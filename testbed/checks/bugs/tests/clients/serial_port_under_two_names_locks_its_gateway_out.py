@@ -21,7 +21,7 @@ from rig.sunspec import Inverter
 
 class Unit(Inverter):
     def reply_to(self, frame: bytes) -> bytes:
-        reply = frame[:1] + self._answer(frame[1:-2])
+        reply = frame[:1] + self.answer(frame[1:-2])
         return reply + struct.pack("<H", crc(reply, 0xFFFF, 0xA001))
 
 

@@ -4,50 +4,21 @@ deleted. The new plan comes first. Its values are held back, but its fail-safe i
 With --without the tag is deleted once the rows have come.
 """
 
-import random
 import time
 
-from rig.grids.three_buses import ThreeBuses
-from rig.links import drop, heal
-from rig.story import WITHOUT, main, needs, now, size, stamp, write
-
-PROGRAM = """fact tag(inverter) at inverter.
-schedule envelope(inverter; kw: number, price: number) at inverter optional.
-output limit(inverter; kw: number) at inverter take min.
-failsafe limit(I, 1.5) if inverter(I, _).
-limit(I, 5) if inverter(I, B), voltage(B, _).
-limit(I, 0) if tag(I).
-limit(I, Kw) if envelope(I, Kw, _).
-"""
-DEVICE = "inverter/i0"
-
-
-def save_envelopes(cluster, kw, count):
-    times = [stamp(time.time() // 600 * 600 + 600 * n) for n in range(count + 1)]
-    rows = (f"i0,{times[n]},{times[n + 1]},{kw},{random.random() * 1e6:.6f}" for n in range(count))
-    write("rows.csv", "inverter,from,until,kw,price", *rows)
-    cluster.must("schedule envelope --from rows.csv --no-wait")
+from rig.grids.slow_envelopes import SlowEnvelopes
+from rig.story import WITHOUT, main
 
 
 def story(poletop):
-    cluster = ThreeBuses(poletop, PROGRAM, [1.0] * 3)
-    record = cluster.record
-    save_envelopes(cluster, 4, 2)
-    needs(lambda: record.computed(DEVICE) == 4, "the first envelope")
-    cluster.must("put tag inverter=i0")
-    needs(lambda: record.computed(DEVICE) == 0, "the tag")
-    since = now()
+    cluster = SlowEnvelopes(poletop)
     if not WITHOUT:
-        drop(f"ip daddr {cluster.host('bus/b0')} udp length > 1000 limit rate over 5/second")
-    save_envelopes(cluster, 0, 4000)
+        cluster.slow_the_link()
+    cluster.save_envelopes(0, 4000)
     time.sleep(5 if WITHOUT else 0.5)
     cluster.must("delete tag inverter=i0")
     time.sleep(12)
-    heal()
-    needs(lambda: record.computed(DEVICE) == 0, "the rows in force")
-    if most := max((it[0] for it in cluster.writes(DEVICE, since)), default=0):
-        size(most)
-        yield f"every saved state gives it 0, and it was written {cluster.writes(DEVICE, since)}"
+    return cluster.rises()
 
 
 main(story)

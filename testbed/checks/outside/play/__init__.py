@@ -1,0 +1,1 @@
+"""Plays episodes of harm to a large cluster, and records what its clients see."""
