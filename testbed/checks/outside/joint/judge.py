@@ -11,7 +11,20 @@ from pathlib import Path
 
 from judge.verdict import Verdict
 
-from .model import CLOCK_ERROR_S, CUTS, POLL_S, REFUSED, SAVED, UNSCHEDULED, Edition, Event, Grid, Spelt, Timeline
+from .model import (
+    CLOCK_ERROR_S,
+    CUTS,
+    POLL_S,
+    REFUSED,
+    SAVED,
+    TAGGED,
+    UNSCHEDULED,
+    Edition,
+    Event,
+    Grid,
+    Spelt,
+    Timeline,
+)
 
 # For clocks that differ by 0.1%, and for the time between taking a reading and noting it.
 SLACK_S = 0.07
@@ -266,6 +279,9 @@ class Judge:
             for old, new in pairwise(writes):
                 if self.record.is_well(new["t"]) and old["source"] == "rule":
                     self.case("P37", "nothing lapses while all is well, in time", new["source"] != "lapse", new)
+                if due := self.record.due(new["t"], new["t"]):
+                    least = min(self.grid.value(self.states[it], device, 2, 0) for it in due)
+                    self.case("P37", "no change fails a device safe, in time", new["value"] >= least, new, least=least)
             samples = self.record.sources("main", device)[0]
             for old, new in pairwise(samples):
                 if (
@@ -280,6 +296,34 @@ class Judge:
                         held["value"] < (CUTS["main"][1] + 1) * 1e6,
                         held | {"t": new["t"]},
                     )
+
+    def confirmations(self) -> None:
+        """From when a command says that a device follows an override or a tag, it does, until that is ended."""
+        timeline = self.record.timeline
+        for change in (it for it in self.record.of("change") if it["status"] == SAVED and it.get("sets")):
+            (key, meaning), answer = next(iter(change["sets"].items())), change["answer"]
+            if meaning and (told := answer.get("confirmations")):
+                promise, most, named, count = "P122", meaning[1], told["unconfirmed"], told["confirmed"]
+            elif meaning and key.startswith("tag/") and (told := answer.get("reach")):
+                promise, most, named, count = (
+                    "P123",
+                    TAGGED,
+                    told["out_of_reach"] + told["on_its_way"],
+                    told["in_force"],
+                )
+            else:
+                continue
+            first = timeline.ids.index(change["id"])
+            end = next((timeline.asked[it] for it in range(first, len(self.states)) if key not in self.states[it]), inf)
+            if count + len(named) < told["devices"] or end < change["t"]:
+                continue
+            for device, writes in self.record.limits():
+                if device not in named and self.grid.bound({key: meaning}, device) < inf:
+                    # The recorder may note a write just after the answer that it led to.
+                    since = bisect(writes, change["t"] + SLACK_S, key=lambda it: it["t"]) - 1
+                    for write in (it for it in writes[since:] if it["t"] < end):
+                        is_kept = write["value"] <= most or self.record.has_lost_its_disk(write)
+                        self.case(promise, "what a device is said to follow, it does", is_kept, write, said=change["t"])
 
     def stores(self) -> None:
         for (device, output), writes in self.record.writes.items():
@@ -509,7 +553,19 @@ def watts(limits: dict[str, float]) -> int:
     return round(limits.get("opModExpLimW", 99_999))
 
 
-CHECKS = ["order", "contents", "claims", "service", "stores", "controls", "lulls", "saves", "others", "overloads"]
+CHECKS = [
+    "order",
+    "contents",
+    "claims",
+    "service",
+    "confirmations",
+    "stores",
+    "controls",
+    "lulls",
+    "saves",
+    "others",
+    "overloads",
+]
 
 
 def verdict_on(record: Record, *checks: str) -> Verdict:

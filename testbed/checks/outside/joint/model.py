@@ -7,6 +7,7 @@ A home's limit is in watts: under 400 for a schedule's row, under 500 for a fail
 
 from bisect import bisect
 from dataclasses import dataclass
+from itertools import accumulate
 from math import inf
 from pathlib import Path
 from string import Template
@@ -148,8 +149,9 @@ class Timeline:
         for change in changes:
             first.setdefault(change["id"], change)
         answered = {it["id"]: it for it in reversed(changes) if it["status"] == SAVED}
-        self.revisions, self.sent, self.acknowledged = [0], [-inf], [-inf]
+        self.revisions, self.asked, self.acknowledged = [0], [-inf], [-inf]
         self.states: list[Saved] = [{}]
+        self.ids = [""]
         # An override or a lift is answered with the last revision before it.
         for change in sorted(answered.values(), key=lambda it: (it["answer"]["revision"], is_directive(it), it["t"])):
             state = self.states[-1] | change.get("sets", {})
@@ -160,10 +162,11 @@ class Timeline:
                 state |= {key: it for key, it in self.at(change["restores"]).items() if not key.startswith(lasting)}
             self.states.append({key: it for key, it in state.items() if it is not None})
             self.revisions.append(change["answer"]["revision"])
-            self.sent.append(first[change["id"]]["since"])
+            self.asked.append(first[change["id"]]["since"])
             self.acknowledged.append(change["t"])
+            self.ids.append(change["id"])
         # A revision cannot be in force until all before it have been sent.
-        self.sent = [max(self.sent[: n + 1]) for n in range(len(self.sent))]
+        self.sent = list(accumulate(self.asked, max))
 
     def at(self, revision: int) -> Saved:
         return self.states[bisect(self.revisions, revision) - 1]

@@ -22,7 +22,7 @@ from rig.sep2 import certify
 from rig.waiting import background, now
 
 from . import clients
-from .model import CLOCK_ERROR_S, POLL_S, UNSCHEDULED, Event, Grid, Saved, Timeline
+from .model import CLOCK_ERROR_S, POLL_S, UNSCHEDULED, Event, Grid, Saved, Spelt, Timeline
 from .teams import KEYS, Teams
 
 HOMES, SERVER = 120, "127.0.0.1:8443"
@@ -186,6 +186,8 @@ class Stage:
         time.sleep(1)
         episode(self)
         self.lull(is_exact=episode.__name__ == "stillness")
+        if len(self.teams.programs) > 1:
+            self._ask_why(self.rng.choice(list(self.model["inverter"])))
 
     def heal(self) -> None:
         self.world.silent = set()
@@ -279,6 +281,13 @@ class Stage:
             int(it * digits + 0.01 * is_exact) for it in wanted
         ]
         return None if is_right else f"it has {held}, and should have {wanted}"
+
+    def _ask_why(self, inverter: str) -> None:
+        outputs = (self.operators.read("why", inverter, timeout=30, must=["P108", "saved"]) or {}).get("outputs", [])
+        held = self.equipment.holds(f"inverter/{inverter}", "limit") or 0
+        for told in (it for it in outputs if it["output"] == "limit" and (spelt := Spelt.of(held))):
+            is_right = spelt and (told["program"], int(told["setpoint"]["value"])) == (spelt.program, int(held))
+            self.expect("P108", "`why` names the claim that won", is_right, (inverter, held, told))
 
     def _follow_polls(self, path: Path) -> None:
         with subprocess.Popen(["tail", "-n", "+1", "-s", "0.1", "-F", path], stdout=subprocess.PIPE) as tail:

@@ -75,7 +75,9 @@ class Teams:
     def set(self, fact: str, column: str, key: str, n: int | bool | None, who: str = "ann", **how: Any) -> None:
         """`None` deletes the row, and `True` puts one that has no number."""
         words = ["put" if n else "delete", fact, f"{column}={key}", *[f"n={n}"] * (n is not None and n is not True)]
-        self.change(*words, *["--no-wait"] * (len(self.programs) > 1), who=who, sets={f"{fact}/{key}": n}, **how)
+        # Release 0.5.0, which runs only `main`, never waits.
+        waiting = [] if len(self.programs) == 1 else ["--wait", "2s"] if fact == "tag" else ["--no-wait"]
+        self.change(*words, *waiting, who=who, sets={f"{fact}/{key}": n}, **how)
 
     def order(self, name: str, feeder: str | None = None, level: int | None = None, **how: Any) -> None:
         serial = next(self.serials[f"order_{name}"])
