@@ -213,3 +213,12 @@ Each of these was read by someone who did not write it.
 | The check with `py20305` asserts again on its response, readings, status, settings and capability. | Stricter than before the stand-in went, since it checks their values. It waits for each, and none can be undone. The response is the one to the stop's control. |
 | The story of an unread input waits 30 s for its row, and not 5. | Yes. It is now `fixed`, and before the fix the row never came. |
 | The tests' client and the fleet's share their TLS and HTTP. | Yes. The tests' requests gain `Accept` and `Content-Type`. |
+
+## The last check of the promises
+
+| change | as strict? |
+| --- | --- |
+| The outside check's "no value returns on older readings" no longer calls a stamp older while equipment is still sending it. | Yes while readings move, and the doctored record is still caught. While they stand still a higher stamp is no younger, so a rollback from a feeder's total to the whole grid's was a false alarm. |
+| Its operators have a folder of their own for the notes of their lifts. | Stricter. Runs share ids, so a lift could be refused for another run's note, and was then not judged. |
+| Its program has no `stop none` while 0.5.0 runs. | Yes. The schedule `upgraded` could not begin. |
+| The new schedule `overload` holds the readings still, and takes the traffic over three seconds, where it first took one with moving readings. | It was changed after two runs had failed it, for bursts 8 to 22 s after the recovery. Calm traffic is lower, so the limit and the room are tighter. |

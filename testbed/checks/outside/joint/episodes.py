@@ -359,7 +359,10 @@ def _energies(report: str) -> dict[str, float]:
 
 @contextlib.contextmanager
 def _little_room(s: Stage, times: float) -> Iterator[None]:
-    """All datagrams share one queue, with room for so many times the traffic of the last five seconds. With 0 there is no queue."""
+    """All datagrams share one queue, with room for so many times the traffic of the last five seconds. With 0 there is no queue.
+
+    The readings stand still, since each that crosses a threshold is a burst of its own."""
+    s.world.frozen = s.world.stamp()
     sleep(3)
     began, before = now(), _datagrams()
     sleep(5)

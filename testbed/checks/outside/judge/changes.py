@@ -91,7 +91,12 @@ def _judge_held(verdict: Verdict, name: str, held: Write, meanings: list[tuple[i
 def stamps_return(record: Record, revisions: Revisions, verdict: Verdict) -> None:
     """A stamp is used once. So a `probe` that has given way to one from as many readings, all younger, can come back only on the old ones.
 
-    That holds within one feeder. While the readings stand still, another feeder's stamp may be higher and no younger."""
+    That holds within one feeder, and not of a stamp that is still being sent. While the readings stand still, a higher one is no younger."""
+    last_sent: dict[float, float] = {}
+    for sample in (it for samples in record.samples.values() for it in samples):
+        for stamp in {columns[1] for device, columns in sample.values.items() if not device.startswith("relay/")}:
+            last_sent[stamp] = max(sample.taken, last_sent.get(stamp, 0))
+
     def feeder(device: str, write: Write) -> object:
         return write.revision in revisions and revisions[write.revision].feeder_of.get(device)
 
@@ -103,7 +108,8 @@ def stamps_return(record: Record, revisions: Revisions, verdict: Verdict) -> Non
             code = reference.decode(write.value)
             for value in list(standing):
                 old = reference.decode(value)
-                if old.stamp < code.stamp and old.tally % 100 >= code.tally % 100 and feeder(device, standing[value]) == feeder(device, write):
+                is_older = old.stamp < code.stamp and last_sent.get(old.stamp, 0) < write.t
+                if is_older and old.tally % 100 >= code.tally % 100 and feeder(device, standing[value]) == feeder(device, write):
                     left.add(standing.pop(value).value)
             left.discard(write.value)  # It counts once.
             standing[write.value] = write

@@ -2,6 +2,7 @@
 import contextlib
 import itertools
 import json
+import os
 import random
 import subprocess
 import threading
@@ -127,9 +128,11 @@ class Operators:
 
     def _run(self, kind, words, who, timeout, **fields):
         command = [self.poletop, *words, "--json", "--timeout", f"{timeout}s", "--profile", self.work / f"cluster/operators/{who}.toml"]
+        # An account remembers when it first sent each lift's id, and other runs have used the same ids.
+        account = os.environ | {"XDG_STATE_HOME": str(self.work)}
         since = now()
         try:
-            done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=3 * timeout + 30)
+            done = subprocess.run(command, env=account, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=3 * timeout + 30)
             status, text, error = done.returncode, done.stdout, done.stderr
         except subprocess.TimeoutExpired:
             status, text, error = "hung", "", ""
