@@ -33,7 +33,7 @@ pub struct Content {
     pub patched: Arc<[PatchedRow]>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Facts,
-    /// By name. An entry means nothing for a device while some program claims that.
+    /// By [key](Content::key_of). An entry means nothing for a device while some program claims that.
     pub dropped: BTreeMap<String, Arc<DroppedOutput>>,
     pub dropped_states: Drops,
     /// As operators have named them. The seats follow.
@@ -209,7 +209,7 @@ impl Content {
                 self.programs.append(revision, &rules);
                 for output in dropped {
                     match output.devices.is_empty() {
-                        true => drop(self.dropped.remove(&output.name)),
+                        true => drop(self.dropped.remove(&self.key_of(&output))),
                         false => self.leave(Arc::unwrap_or_clone(output)),
                     }
                 }
@@ -255,13 +255,19 @@ impl Content {
         }
     }
 
+    /// Its name, unless an output of that name has been dropped at another table too.
+    pub(super) fn key_of(&self, DroppedOutput { name, table, .. }: &DroppedOutput) -> String {
+        let in_full = format!("{name} at {table}");
+        let is_taken = self.dropped.get(name).is_some_and(|it| it.table != *table);
+        if is_taken || self.dropped.contains_key(&in_full) { in_full } else { name.clone() }
+    }
+
     /// Adds these devices to those that the output has left before.
     pub fn leave(&mut self, mut output: DroppedOutput) {
-        let (known, new) =
-            (self.dropped.get(&output.name), BTreeSet::from_iter(output.devices.iter().map(|it| it.id.clone())));
-        let earlier = known.filter(|it| it.table == output.table).into_iter().flat_map(|it| &it.devices);
+        let (key, new) = (self.key_of(&output), BTreeSet::from_iter(output.devices.iter().map(|it| it.id.clone())));
+        let earlier = self.dropped.get(&key).into_iter().flat_map(|it| &it.devices);
         output.devices.extend(earlier.filter(|it| !new.contains(&it.id)).cloned());
-        self.dropped.insert(output.name.clone(), Arc::new(output));
+        self.dropped.insert(key, Arc::new(output));
     }
 
     /// The last revision that could change which devices belong to a row: a deploy, or a switching.

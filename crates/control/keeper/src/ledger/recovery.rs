@@ -162,8 +162,8 @@ impl Content {
         let operators = Vec::from_iter(other.revoked_operators.iter().filter(|it| self.bars(it).is_none()).cloned());
         self.revoked_operators.extend(operators);
         self.dropped_states.extend(other.dropped_states.iter());
-        for (name, output) in &other.dropped {
-            self.dropped.entry(name.clone()).or_insert(output.clone());
+        for output in other.dropped.values() {
+            self.dropped.entry(self.key_of(output)).or_insert(output.clone());
         }
     }
 

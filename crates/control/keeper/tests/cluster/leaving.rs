@@ -90,6 +90,21 @@ fn a_dropped_output_stays_with_its_devices_gateway_until_the_device_leaves_or_a_
 }
 
 #[test]
+fn a_dropped_output_stays_though_its_name_is_dropped_again_at_another_table() {
+    const AT_BUSES: &str = "table bus(id; controller) at controller. output limit(bus; kw: number) at bus.
+        failsafe limit(B, 0) if bus(B, _). limit(B, 1) if bus(B, _).";
+    let mut cluster = Cluster::of(3);
+    let inverters = failsafes(&cluster, 1, "limit").len();
+    let moved = cluster.save(leaving(deploy("buses.rules", AT_BUSES), "limit", "unwritten"));
+    let buses = failsafes(&cluster, moved, "limit").len();
+    let both = cluster.save(leaving(deploy("taps.rules", TAPS), "limit", "unwritten"));
+    assert_eq!(dropped(&cluster, both).len(), inverters + buses);
+    let restored = cluster.save(deploy("both.rules", &format!("{AT_BUSES} {}", TAPS.split_once('\n').unwrap().1)));
+    assert_eq!(dropped(&cluster, restored).len(), inverters);
+    assert_eq!(Vec::from_iter(cluster.read().dropped_outputs().map(|it| it.table.clone())), ["inverter"]);
+}
+
+#[test]
 fn an_output_that_a_driver_cannot_write_is_refused_until_it_is_accepted_for_that_device() {
     let mut cluster = Cluster::of(3);
     let with_sunspec = |count: usize| {
