@@ -17,6 +17,9 @@ pub struct Claimant {
     pub program: ProgramName,
     pub port: Port,
     pub standing: Membership,
+    /// The last assignment that had no plan for it but the one that it was on. Any later save may have changed it, since the plans
+    /// between may never come.
+    current_at: Revision,
     /// The end of its claim, as that was last traced. `None` once it has gone.
     pub traced_until: Option<Instant>,
 }
@@ -56,7 +59,11 @@ impl Outputs {
             let own = self.find_or_add(output, now);
             served.insert((own.place, &duty.program));
             let is_in_service = self.ports[own].claimants.iter().any(Claimant::has_claimed);
+            let last_assignment = self.ports[own].floor;
             let claimant = self.ports[own].claimant(&duty.program, now);
+            if claimant.port.newest_plan().is_none_or(|newest| newest <= claimant.port.basis.revision) {
+                claimant.current_at = last_assignment;
+            }
             if !claimant.is_served() {
                 claimant.join(is_in_service.then_some(deadline.max(now + PATIENCE)));
             }
@@ -95,9 +102,14 @@ impl Claimant {
         self.standing == Membership::Joining && self.port.last().is_none()
     }
 
-    /// Whether a plan of this revision or before has come for it, and may yet tighten its claim.
+    /// Whether its newest plan may have a change that was saved by this revision.
+    pub fn may_have_changed_by(&self, revision: Revision) -> bool {
+        self.port.newest_plan() <= Some(revision) || self.current_at.max(self.port.basis.revision) < revision
+    }
+
+    /// Whether such a plan may yet tighten its claim.
     pub fn is_behind(&self, revision: Revision, now: Instant) -> bool {
-        let Some(newest) = self.port.newest_plan().filter(|&newest| newest <= revision) else { return false };
+        let Some(newest) = self.port.newest_plan().filter(|_| self.may_have_changed_by(revision)) else { return false };
         let is_computing = self.is_joining() || self.port.last().is_some_and(|last| last.deadline() > Some(now));
         is_computing && self.port.basis.revision < newest && self.port.loosens_under < newest
     }
@@ -146,7 +158,13 @@ impl Port {
             (self.basis.revision, self.scheduled) = Default::default();
             self.writer.backers.clear();
             let (program, standing) = (ProgramName::MAIN, Membership::Member);
-            self.claimants.push(Claimant { program, port, standing, traced_until: Some(Instant::NEVER) });
+            self.claimants.push(Claimant {
+                program,
+                port,
+                standing,
+                current_at: self.floor,
+                traced_until: Some(Instant::NEVER),
+            });
         }
     }
 
@@ -157,12 +175,21 @@ impl Port {
             return &mut self.claimants[found.expect("it is there")];
         }
         let mut port = Port::new(self.device.clone(), self.name.clone(), self.writer.number, now);
-        let earlier = found.map_or(0, |place| self.claimants.remove(place).port.writer.version);
+        let gone = found.ok().map(|place| self.claimants.remove(place));
+        let earlier = gone.as_ref().map_or(0, |it| it.port.writer.version);
+        // If it went in this very turn, that has yet to be traced.
+        let traced_until = gone.and_then(|it| it.traced_until).or(Some(Instant::NEVER));
         (port.writer.unmerged, port.writer.version) = (Some(Vec::new()), earlier.max(self.writer.version));
         let (Ok(place) | Err(place)) = found;
         self.claimants.insert(
             place,
-            Claimant { program: program.clone(), port, standing: Membership::Gone, traced_until: Some(Instant::NEVER) },
+            Claimant {
+                program: program.clone(),
+                port,
+                standing: Membership::Gone,
+                current_at: self.floor,
+                traced_until,
+            },
         );
         &mut self.claimants[place]
     }

@@ -30,6 +30,7 @@ impl Outputs {
             if port.is_merging() {
                 port.follow_failsafes();
                 port.follow_schedules(out);
+                port.keep_a_tighter_failsafe(&self.saves);
                 port.writer.lapse_if_due(out);
                 port.write_the_merge(out);
                 port.advance(&self.saves, out);
@@ -41,7 +42,7 @@ impl Outputs {
 impl Claimant {
     /// Traces what it has written or renewed since the last merge.
     pub fn hand_in(&mut self, out: &mut Outside) {
-        let Claimant { program, port, standing, traced_until } = self;
+        let Claimant { program, port, standing, traced_until, .. } = self;
         if *standing == Membership::Joining && port.last().is_some() {
             *standing = Membership::Member;
         }
@@ -98,10 +99,12 @@ impl Port {
         self.take_of_its_claim().is_some()
     }
 
-    /// If its claim is an abstention: under which `take`.
+    /// If its claim is an abstention: under which `take`. The other's is the tightest of all values, and rules may give that.
     fn take_of_its_claim(&self) -> Option<Take> {
         let value = self.claim.as_ref()?.value?;
-        [Take::Min, Take::Max].into_iter().find(|take| take.abstention() == value)
+        [Take::Min, Take::Max]
+            .into_iter()
+            .find(|&take| take.abstention() == value && self.take().is_none_or(|own| own == take))
     }
 
     /// To lose a claim is to be loosened, so that waits as any other loosening does.
@@ -227,8 +230,8 @@ impl Port {
         self.claimants.iter().filter(|it| it.standing != Membership::Gone).map(|it| &it.port).chain([self])
     }
 
-    /// Whether a program that came by this revision has yet to claim it.
+    /// Whether a program that may have come by this revision has yet to claim it.
     pub(super) fn awaits_a_program(&self, revision: Revision) -> bool {
-        self.claimants.iter().any(|it| it.is_joining() && it.port.newest_plan() <= Some(revision))
+        self.claimants.iter().any(|it| it.is_joining() && it.may_have_changed_by(revision))
     }
 }

@@ -182,3 +182,30 @@ fn a_program_that_leaves_before_it_has_spoken_bounds_the_others_until_they_are_o
     assert_eq!(rig.claim(400, &[(2, set(8.0))]), []);
     assert_eq!(rig.claim(400, &[(4, set(1.0))]), [(1.0, Rule)]);
 }
+
+#[test]
+fn a_program_that_is_removed_holds_its_output_until_its_successor_claims_though_that_has_a_later_plan() {
+    let mut rig = in_service(1.5);
+    assert_eq!(rig.claim(1_000, &[(1, set(5.0)), (2, set(3.0))]), [(3.0, Rule)]);
+    rig.deploy(Plan { beside: vec![main()], ..plan("successor", 4, 1.5) });
+    rig.deploy(Plan { beside: vec![main()], ..plan("successor", 5, 1.5) });
+    assert_eq!(rig.claim(600, &[(1, set(5.0))]), []);
+    assert_eq!(rig.claim(600, &[(1, set(5.0)), (5, set(4.0))]), [(4.0, Rule)]);
+}
+
+/// The other's plan of revision 3, which tightened it, has never come.
+#[test]
+fn one_program_is_not_loosened_ahead_of_anothers_later_plan_that_came_with_it() {
+    let mut rig = in_service(1.5);
+    rig.deploy(Plan { beside: vec![plan("main", 4, 1.5)], ..plan("cap", 5, 1.5) });
+    assert_eq!(rig.claim(1_000, &[(1, set(5.0)), (2, set(8.0)), (4, set(7.0))]), []);
+    assert_eq!(rig.claim(1_000, &[(5, set(2.0)), (4, set(7.0))]), [(2.0, Rule)]);
+}
+
+#[test]
+fn one_program_is_loosened_without_waiting_for_a_plan_that_is_known_to_be_later() {
+    let mut rig = in_service(1.5);
+    rig.deploy(Plan { beside: vec![plan("cap", 2, 1.5)], ..plan("main", 3, 1.5) });
+    rig.deploy(Plan { beside: vec![plan("main", 3, 1.5)], ..plan("cap", 4, 1.5) });
+    assert_eq!(rig.claim(400, &[(2, set(8.0)), (3, set(7.0))]), [(7.0, Rule)]);
+}
