@@ -133,7 +133,10 @@ fn tell(outcome @ Outcome { seed, excused, .. }: &Outcome) {
             ([], None) => " by a bystander",
             _ => "",
         };
-        println!("seed {seed} failed{how}: {}\n{}\n", complaints.join("\n").trim_end(), replay(*seed));
+        let broken = outcome.violations.named().into_iter().filter(|&(_, count)| count > 0);
+        let broken = Vec::from_iter(broken.map(|(check, count)| format!("{check} {count}"))).join(", ");
+        let complaints = complaints.join("\n");
+        println!("seed {seed} failed{how}: {}\nall that broke: {broken}\n{}\n", complaints.trim_end(), replay(*seed));
     }
 }
 

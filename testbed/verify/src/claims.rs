@@ -33,6 +33,20 @@ pub enum Step {
     Leaves,
 }
 
+impl Event {
+    /// Whether it is a claim of a start that has no permit yet, and that has just cut a lease short by this write.
+    pub fn is_behind_the_lapse(&self, lapse: &Write) -> bool {
+        self.at == lapse.at && lapse.at != lapse.expires && matches!(self.step, Step::Claims(it) if it.version == 0)
+    }
+
+    fn failsafe(&self) -> Option<Number> {
+        match self.step {
+            Step::Assigned(failsafe) | Step::Claims(TracedClaim { failsafe, .. }) => Some(failsafe),
+            Step::Leaves => None,
+        }
+    }
+}
+
 /// The first revision that has a named program, or one that abstains. From then on gateways merge claims.
 pub fn merged_from(record: &Record) -> Option<Revision> {
     let abstains = |it: &ProgramText| {
@@ -101,7 +115,11 @@ impl Claims {
                 let last_heard = BTreeMap::from_iter(events.clone().map(|event| (event.start, event.at)));
                 let follow = |log: &mut Log, write: &Write| {
                     if was_made_by_it(&write) || ends_one(write) {
-                        log.add_own(*write);
+                        // A start with no permit has merged its programs' fail-safes, and only this one's is judged here.
+                        let beside = || events.clone().filter(|it| it.at == write.at);
+                        let is_merged = !was_made_by_it(&write) && beside().any(|it| it.is_behind_the_lapse(write));
+                        let own = beside().filter(|it| is_merged && it.program == *name).filter_map(Event::failsafe);
+                        log.add_own(Write { value: own.last().unwrap_or(write.value), ..*write });
                     } else if log.claimed.is_some_and(|(start, _)| last_heard[&start] < write.at) {
                         log.end_an_earlier_starts_claim(write.version, write.at);
                         // The device has reverted, and no gateway is left to renew the claim.
@@ -109,7 +127,7 @@ impl Claims {
                     }
                 };
                 let mut later = writes.iter().peekable();
-                for event in events {
+                for event in events.clone() {
                     std::iter::from_fn(|| later.next_if(|write| write.at <= event.at))
                         .for_each(|it| follow(&mut log, it));
                     if event.program == *name { log.add(event) } else { log.add_anothers(event) }

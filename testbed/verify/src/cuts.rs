@@ -117,7 +117,7 @@ impl Lanes {
 }
 
 impl<'a> Cuts<'a> {
-    pub fn new(record: &'a Record) -> Self {
+    pub fn new(record: &'a Record, whole: &'a Record) -> Self {
         let traces = Vec::from_iter(record.all_traces());
         let judged = crate::claims::programs(record).pop_first().unwrap_or_default();
         let names = record.run.roster.0.iter().map(|member| (NodeId::of(&member.name), member.name.as_str()));
@@ -134,7 +134,7 @@ impl<'a> Cuts<'a> {
         Cuts {
             record,
             starts,
-            overrides: Overrides::new(record),
+            overrides: Overrides::new(whole),
             ages,
             by_boot,
             killed: kills.map(|kill| NodeId::of(&kill.controller)).collect(),

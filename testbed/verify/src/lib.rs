@@ -49,7 +49,7 @@ pub fn verify(record: &Record) -> Verdict {
 pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     let overrides = overrides::Overrides::new(record);
     let mut tallies = match claims::merged_from(record) {
-        None => check_a_program(record, effort),
+        None => check_a_program(record, record, effort),
         Some(_) => check_several(record, &overrides, effort),
     };
     lost_save::check(record, &mut tallies.lost_save);
@@ -58,8 +58,9 @@ pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     Verdict::new(record, tallies)
 }
 
-fn check_a_program(record: &Record, effort: Effort) -> Tallies {
-    let cuts = Cuts::new(record);
+/// An override covers a device that any program of the `whole` record claims.
+fn check_a_program(record: &Record, whole: &Record, effort: Effort) -> Tallies {
+    let cuts = Cuts::new(record, whole);
     let tallies = check_devices(record, &cuts, effort).merged(commands::check(&cuts));
     tallies.merged(check_against_reference(record, &cuts, effort))
 }
@@ -75,7 +76,7 @@ fn check_several(record: &Record, overrides: &overrides::Overrides, effort: Effo
     let (claims, mut alone) = (Claims::read(record), record.clone());
     for program in claims::programs(record) {
         claims.narrow(&mut alone, record, &program);
-        tallies = tallies.merged(check_a_program(&alone, effort).of(&program, &alone));
+        tallies = tallies.merged(check_a_program(&alone, record, effort).of(&program, &alone));
     }
     tallies.merged(checks::merging::check(record, &claims, overrides))
 }
@@ -95,7 +96,7 @@ pub fn times_in_force(record: &Record) -> Vec<InForce> {
 }
 
 fn times_of_a_program(record: &Record) -> Vec<InForce> {
-    let cuts = Cuts::new(record);
+    let cuts = Cuts::new(record, record);
     let changes = Changes::new(&cuts);
     let note = |revision: &revisions::Prepared| {
         changes.note(revision);

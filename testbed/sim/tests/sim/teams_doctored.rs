@@ -2,7 +2,7 @@
 
 use poletop_language::Number;
 use poletop_record::{Record, Source, Time, Write};
-use poletop_scenario::{Override, ProgramText};
+use poletop_scenario::{Override, ProgramText, Who};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
@@ -85,6 +85,24 @@ fn a_restart_across_the_first_named_program_excuses_no_wrong_failsafe_and_no_val
         first.unwrap().value = Number::from_f64(5.0);
     };
     assert_says(verdict_with(&record, "f1i1", serve_main_alone), "while its programs' claims came to");
+}
+
+/// The gateway comes back with no leader to give it a permit, while `main`'s write from before the other program still has its lease.
+#[test]
+fn a_start_with_no_permit_may_end_mains_lease_only_by_the_tightest_failsafe() {
+    let stage = village(&format!("{MAIN} lease 30 s."), 14.0).deploy(2.0, crew(""));
+    let record = play(with_fault(stage, 1.0, KILL, 6.0).fault(5.0, KILL, Who::Keepers, 9.0));
+    let is_early = |it: &&mut Write| it.source == Source::Lapse && it.at < it.expires;
+    let with = |value: f64| {
+        verdict_with(&record, "f1i1", |writes| {
+            let lapse = writes.iter_mut().find(is_early).unwrap();
+            assert_eq!(std::mem::replace(&mut lapse.value, Number::from_f64(value)).to_f64(), 0.5);
+        })
+    };
+    // That of `main` alone, and a tighter one than any.
+    for wrong in [1.5, 0.0] {
+        assert_says(with(wrong), "but its programs' fail-safes came to 0.5");
+    }
 }
 
 #[test]

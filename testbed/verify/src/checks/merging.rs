@@ -82,6 +82,11 @@ enum Standing {
 }
 
 impl Standing {
+    fn failsafe(&self) -> Number {
+        let (Standing::Unheard(failsafe, _) | Standing::Claims(TracedClaim { failsafe, .. })) = *self;
+        failsafe
+    }
+
     fn is_numbered(&self) -> bool {
         matches!(self, Standing::Claims(claim) if claim.version > 0)
     }
@@ -143,6 +148,8 @@ impl Judge<'_, '_> {
                     .iter()
                     .rfind(|it| it.at < at)
                     .is_some_and(|it| Some(it.revision) < self.merged_from && is_of_this_start(it.version));
+                // Nor does one that it has made before `main` left.
+                let was_mains = was_mains && !self.events.iter().any(|it| it.start == start && it.at < at);
                 let is_in_service = was_mains || programs.values().any(Standing::is_numbered);
                 let unheard = Standing::Unheard(failsafe, is_in_service.then(|| at + WITHIN));
                 if let Standing::Unheard(known, _) = programs.entry(program.clone()).or_insert(unheard) {
@@ -155,7 +162,17 @@ impl Judge<'_, '_> {
                 let is_new = claim.version > 0 && claim.source != Source::Lapse;
                 self.writer = is_new.then_some(start).or(self.writer);
             }
-            Step::Leaves => drop(programs.remove(program)),
+            Step::Leaves => {
+                // One that claims again under the same plans had only lost the device, and has still counted as its fail-safe.
+                let is_later = |it: &&Event| it.at > at && (it.start, &it.program) == (start, program);
+                if let Some(Event { step: Step::Claims(_), .. }) = self.events.iter().find(is_later)
+                    && let Some(standing) = programs.get_mut(program)
+                {
+                    *standing = Standing::Unheard(standing.failsafe(), None);
+                } else {
+                    programs.remove(program);
+                }
+            }
         }
         self.granted = self.granted.max(self.longest_lease(at));
         self.writer == Some(start)
@@ -226,6 +243,7 @@ impl Judge<'_, '_> {
             return;
         }
         if write.source == Source::Lapse && write.at == at && !has_run {
+            self.check_an_unnumbered_failsafe(&write);
             return self.check_reversion(&write);
         }
         if !has_run && write.at != at {
@@ -268,6 +286,15 @@ impl Judge<'_, '_> {
         let [.., before, write] = self.history.until(at) else { return false };
         let mut forgetful = self.obedience.forgetful_failsafes.iter();
         write.revision < before.revision && forgetful.any(|it| (&*it.0, &*it.1, it.2) == (output, device, write.at))
+    }
+
+    /// A start with no permit has ended a lease, and has just traced each program's fail-safe.
+    fn check_an_unnumbered_failsafe(&mut self, lapse: &Write) {
+        let Some(event) = self.events.iter().find(|it| it.is_behind_the_lapse(lapse)) else { return };
+        let failsafes = self.starts[&event.start].values().map(Standing::failsafe);
+        let Some(tightest) = failsafes.reduce(|a, b| if self.is_tighter(b, a) { b } else { a }) else { return };
+        let wrong = || format!("fell back to {}, but its programs' fail-safes came to {tightest}", lapse.value);
+        self.tallies.stale.case(&self.history, lapse.at, (!self.bounds.may_turn(tightest, lapse)).then(wrong));
     }
 
     /// The equipment has fallen back, and no claim was traced at that moment.
