@@ -14,7 +14,7 @@ const REJOINING: Duration = RETRY.saturating_mul(2);
 impl Child {
     /// Whether this answer should replace the one that is held.
     pub fn prefers(&self, new: &Heard, post: &impl Post) -> bool {
-        if self.lacks_those_rejoining(new) || self.would_keep_the_others_out(new) {
+        if self.lacks_those_rejoining(new) || self.would_keep_the_others_out(new) || self.is_belied(new) {
             return false;
         }
         // Leases still rest on the fuller answer, and one that is late can still renew them.
@@ -252,6 +252,13 @@ impl Child {
             new.is_from_same_start(held) && new.frame.oldest < held.frame.oldest + TICK / 4 && !new.has_more_than(held)
         };
         self.is_outrun && self.answer.as_ref().is_some_and(adds_nothing)
+    }
+
+    /// Whether it does without a site that another host is still reaching. Under a long lease nothing else would end such answers in
+    /// time, and each value that they tightened would put the other's out of order.
+    fn is_belied(&self, new: &Heard) -> bool {
+        let is_at_work = |widest: &Heard| widest.host != new.host && new.came - widest.came < RETRY;
+        self.timing.is_long() && self.widest.as_ref().is_some_and(is_at_work) && self.is_disputed(new, new.came)
     }
 
     /// Some host is waiting for readings from after this.
