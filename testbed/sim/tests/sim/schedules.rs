@@ -16,7 +16,7 @@ const UNBOUND: f64 = 99.0;
 
 impl Stage {
     /// Its schedule is optional, so that a row which is missing for a moment shows.
-    fn with_envelopes(length: f64) -> Stage {
+    pub fn with_envelopes(length: f64) -> Stage {
         let mut stage = Stage::village("exports", length);
         stage.0.program.text = stage.0.program.text.replace("1000) at inverter.", "1000) at inverter optional.")
             + &format!("limit(I, {UNBOUND}) if inverter(I, _, _), not envelope(I, _).");

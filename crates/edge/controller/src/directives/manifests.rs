@@ -14,6 +14,8 @@ pub struct SiteManifests {
     news: BTreeSet<SiteId>,
     /// Those that are no longer to be offered. They are forgotten together, since that looks at every peer.
     replaced: BTreeSet<DirectiveId>,
+    /// Those that name a bundle and have just come, even if they are superseded.
+    pub with_bundles: Vec<CheckedManifest>,
 }
 
 /// Any other is all that its slice can have.
@@ -28,6 +30,7 @@ fn ids(manifests: &Manifests) -> BTreeSet<DirectiveId> {
 impl SiteManifests {
     /// `from` is the peer that gave it.
     pub fn add(&mut self, new: CheckedManifest, from: Option<NodeId>, directives: &mut Directives) {
+        self.with_bundles.extend(new.bundle.map(|_| new.clone()));
         let (site, known) = (new.site, self.all.entry(new.site).or_default());
         let before = ids(known);
         if known.supersede(&new) {

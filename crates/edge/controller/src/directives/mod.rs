@@ -248,7 +248,8 @@ impl Carrier {
         self.address(&pieces, |site| is_all_due || sites.contains(&site), stock, out)
     }
 
-    pub fn advance(&mut self, stock: &Stock, courier: &Courier, out: &mut Outside) {
+    pub fn advance(&mut self, stock: &Stock, courier: &mut Courier, out: &mut Outside) {
+        std::mem::take(&mut self.manifests.with_bundles).iter().for_each(|it| courier.note_manifest(it, stock));
         self.returning.advance((stock, &self.manifests), courier, out);
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);

@@ -5,11 +5,12 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBundle};
+use poletop_plan::schedule::{Edition, Mark, ScheduleTalk, SealedBundle};
 use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::message::encode;
 use poletop_protocol::timing::PATIENCE;
 
+use super::named::Named;
 use super::{Errand, tell};
 use crate::Instant;
 use crate::outside::Outside;
@@ -29,11 +30,14 @@ pub struct Handing {
     under_way: BTreeMap<NodeId, usize>,
     next_offer: Option<Instant>,
     acquaintances: BTreeMap<NodeId, Acquaintance>,
+    pub named: BTreeMap<SiteId, Named>,
 }
 
 struct Acquaintance {
     /// Of the booklet that it has said it has, or 0.
     digest: u64,
+    /// The edition of that, unless it may have restarted since.
+    edition: Edition,
     /// When a note of its was last taken.
     taken: Instant,
     /// When one first came with replaced rows, since it last spoke of its booklet.
@@ -73,6 +77,7 @@ impl Handing {
     /// It may have restarted, with any disk.
     pub fn handle_connected(&mut self, gateway: NodeId, now: Instant) {
         self.under_way.remove(&gateway);
+        self.acquaintances.entry(gateway).and_modify(|known| known.edition = Edition::default());
         for reader in self.readers.get_mut(&gateway).into_iter().flatten() {
             (reader.errand, self.next_offer) = (Some(Errand::at(now + reader.wait)), Some(now));
         }
@@ -82,7 +87,8 @@ impl Handing {
     pub fn hear(&mut self, gateway: NodeId, booklet: Mark, wants: bool, now: Instant) -> Option<(SiteId, usize)> {
         let readers = self.readers.get_mut(&gateway)?;
         let taken = self.acquaintances.get(&gateway).map_or(now, |known| known.taken);
-        self.acquaintances.insert(gateway, Acquaintance { digest: booklet.digest, taken, doubted: None });
+        let Mark { digest, edition } = booklet;
+        self.acquaintances.insert(gateway, Acquaintance { digest, edition, taken, doubted: None });
         readers.iter_mut().filter(|it| it.sealed.edition <= booklet.edition).for_each(|it| it.errand = None);
         if readers.iter().all(|reader| reader.errand.is_none()) {
             self.under_way.remove(&gateway);
@@ -97,9 +103,18 @@ impl Handing {
         !self.under_way.is_empty()
     }
 
-    /// The newest booklet that the gateway has yet to show.
+    /// Whether the gateway has yet to show any booklet that is here for it.
+    pub fn is_offering(&self, gateway: NodeId) -> bool {
+        self.readers.get(&gateway).is_some_and(|readers| readers.iter().any(|it| it.errand.is_some()))
+    }
+
+    /// The newest booklet that the gateway has yet to show, unless it cannot follow that yet and lacks no other.
     pub fn owed_to(&self, gateway: NodeId) -> Option<Mark> {
-        let owed = self.readers.get(&gateway)?.iter().filter(|it| it.errand.is_some());
+        let is_excused = |Reader { sealed, .. }: &Reader| {
+            let has = self.acquaintances.get(&gateway).map(|known| known.edition).unwrap_or_default();
+            self.named.get(&sealed.bundle.site).is_some_and(|named| named.excuses(has, sealed.edition))
+        };
+        let owed = self.readers.get(&gateway)?.iter().filter(|it| it.errand.is_some() && !is_excused(it));
         let Reader { sealed, place, .. } = owed.max_by_key(|reader| reader.sealed.edition)?;
         Some(Mark { edition: sealed.edition, digest: sealed.digest_at(*place) })
     }
@@ -108,7 +123,8 @@ impl Handing {
     pub fn screen_a_note(&mut self, gateway: NodeId, now: Instant) -> ControlFlow<()> {
         let owed = self.owed_to(gateway);
         if owed.is_some() {
-            self.acquaintances.entry(gateway).or_insert(Acquaintance { digest: 0, taken: now, doubted: None });
+            let stranger = Acquaintance { digest: 0, edition: Edition::default(), taken: now, doubted: None };
+            self.acquaintances.entry(gateway).or_insert(stranger);
         }
         let Some(known) = self.acquaintances.get_mut(&gateway) else { return ControlFlow::Continue(()) };
         if owed.is_none_or(|owed| owed.digest == known.digest) {

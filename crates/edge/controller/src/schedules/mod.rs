@@ -6,6 +6,7 @@
 //! have their booklets goes back the same way. Bundles are kept only in memory: after a restart they are offered again.
 
 mod handing;
+mod named;
 mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,9 +17,10 @@ use std::time::Duration;
 use handing::{DEAF, Handing};
 use pieces::{Incoming, Outgoing, Progress};
 use poletop_plan::directive::FromTheField;
+use poletop_plan::manifest::Manifest;
 use poletop_plan::permit::in_batches;
 use poletop_plan::schedule::{Mark, ScheduleTalk, SealedBundle, SentBundle, Uptake};
-use poletop_plan::{NodeId, Signatures, SiteId};
+use poletop_plan::{NodeId, Revision, Signatures, SiteId};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Message, encode};
 
@@ -49,6 +51,11 @@ const KEPT_WITH_NO_SLICE: Duration = Duration::from_secs(600);
 #[derive(Default)]
 pub struct Courier {
     held: BTreeMap<SiteId, Held>,
+    /// On a keeper's board: the bundles that wait for their slices, by the revisions of those.
+    queued: BTreeMap<SiteId, BTreeMap<Revision, Arc<SealedBundle>>>,
+    /// The sites of those that may now be due, and [`Stock::steps`] at the last look.
+    stirred: Vec<SiteId>,
+    steps: u64,
     /// The sites that each controller is a depot or a host of.
     sites_of: BTreeMap<NodeId, BTreeSet<SiteId>>,
     /// Those who may lack some bundle.
@@ -143,15 +150,51 @@ impl Courier {
     /// From the keeper on this board.
     pub fn publish(&mut self, bundles: Vec<(SiteId, Option<Arc<SealedBundle>>)>, stock: &Stock, out: &Outside) {
         for (site, sealed) in bundles {
-            let is_published = sealed.is_some();
-            if let Some(sealed) = sealed.filter(|it| self.mark_of(site).edition < it.edition) {
-                self.keep(sealed, out);
+            match (sealed, stock.yet_to_begin(site)) {
+                (Some(sealed), Some(slice)) => {
+                    self.queued.entry(site).or_default().insert(slice, sealed);
+                    self.follow_the_queue(site, stock, out);
+                }
+                (sealed, _) => {
+                    self.queued.remove(&site);
+                    self.give_out(site, sealed, stock, out);
+                }
             }
-            if let Some(held) = self.held.get_mut(&site) {
-                held.is_published = is_published;
-                self.untold.entry(out.me).or_default().insert(site);
-                self.announce(site, stock, out);
-            }
+        }
+    }
+
+    /// Each node keeps only a site's newest bundle, and a slice raises nothing without its own. So one whose slice is still in the
+    /// queue goes out only if that is the next to leave, and the last has reached all its gateways.
+    fn follow_the_queue(&mut self, site: SiteId, stock: &Stock, out: &Outside) {
+        let Some(mut all) = self.queued.remove(&site) else { return };
+        let ahead = usize::from(self.held.get(&site).is_none_or(Held::is_taken_by_all));
+        if let Some((_, due)) = all.extract_if(.., |&slice, _| stock.is_at_hand(site, slice, ahead)).last() {
+            self.give_out(site, Some(due), stock, out);
+        }
+        self.queued.extend((!all.is_empty()).then_some((site, all)));
+    }
+
+    fn give_out(&mut self, site: SiteId, sealed: Option<Arc<SealedBundle>>, stock: &Stock, out: &Outside) {
+        let is_published = sealed.is_some();
+        if let Some(sealed) = sealed.filter(|it| self.mark_of(site).edition < it.edition) {
+            self.keep(sealed, out);
+        }
+        if let Some(held) = self.held.get_mut(&site) {
+            held.is_published = is_published;
+            self.untold.entry(out.me).or_default().insert(site);
+            self.announce(site, stock, out);
+        }
+    }
+
+    /// The manifest has come, alone or with its slice.
+    pub fn note_manifest(&mut self, manifest: &Manifest, stock: &Stock) {
+        let has_begun = |slice| !stock.lacks(manifest.site, slice);
+        if let Some(bundle) = manifest.bundle.filter(|_| has_begun(Revision(0))) {
+            self.handing.named.entry(manifest.site).or_default().note(
+                manifest.version().revision,
+                bundle.edition,
+                has_begun,
+            );
         }
     }
 
@@ -217,7 +260,7 @@ impl Courier {
     }
 
     pub fn owes(&self, peer: NodeId) -> bool {
-        self.behind.contains_key(&peer) || self.handing.owed_to(peer).is_some()
+        self.behind.contains_key(&peer) || self.handing.is_offering(peer)
     }
 
     /// From when no frame rests on rows that these bundles replace. Each gateway then has its booklet, or its hosts drop its notes.
@@ -227,7 +270,8 @@ impl Courier {
         let is_told = |it: &&Held| it.is_published && stock.is_pushing() || it.sealed.bundle.depots.contains(&me);
         let each =
             self.held.values().filter(is_told).map(|it| if it.is_taken_by_all() { it.moved } else { it.moved + DEAF });
-        if self.handing.is_busy() { Instant::NEVER } else { each.max().unwrap_or(Instant::LONG_AGO) }
+        let is_busy = self.handing.is_busy() || !self.queued.is_empty();
+        if is_busy { Instant::NEVER } else { each.max().unwrap_or(Instant::LONG_AGO) }
     }
 
     /// The peer waits for whatever it is owed, so its turn is now.
@@ -302,6 +346,10 @@ impl Courier {
         if self.held.is_empty() {
             return;
         }
+        if std::mem::replace(&mut self.steps, stock.steps()) != self.steps {
+            self.stirred.extend(self.queued.keys());
+        }
+        std::mem::take(&mut self.stirred).into_iter().for_each(|site| self.follow_the_queue(site, stock, out));
         self.handing.advance(stock.sources.is_depot(), out);
         if self.next_reminder.is_some_and(|due| due <= out.now) {
             for (&peer, errand) in self.behind.iter_mut() {
@@ -369,6 +417,7 @@ impl Courier {
         for site in Vec::from_iter(self.held.iter().filter(is_stale).map(|(&site, _)| site)) {
             self.forget(site);
         }
+        self.handing.named.retain(|site, _| sites.contains(site));
         self.sites_of.retain(|_, sites| !sites.is_empty());
         self.behind.retain(|peer, _| self.sites_of.contains_key(peer));
         self.sending.retain(|peer, _| self.behind.get(peer).is_some_and(|errand| out.now < errand.sending_until));
@@ -460,6 +509,7 @@ impl Courier {
         let both = held.uptake.with(more);
         if both != held.uptake {
             (held.uptake, held.moved) = (both, now);
+            self.stirred.extend(self.queued.contains_key(&site).then_some(site));
             self.untold.values_mut().for_each(|sites| _ = sites.insert(site));
         }
     }

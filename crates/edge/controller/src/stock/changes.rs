@@ -35,6 +35,7 @@ pub struct Changes {
     /// No two that are being delivered have a site in common.
     under_way: Vec<Change>,
     queue: Queue,
+    steps: u64,
     /// The sites of each change that has lately begun, and the end of their [`REST`].
     resting: Vec<(BTreeSet<SiteId>, Instant)>,
     /// For each site whose newest slice has not begun: the last that has, if this board has seen it.
@@ -153,6 +154,27 @@ impl Stock {
         unfinished.fold(self.forks.plan, Revision::min)
     }
 
+    /// The revision of the site's newest slice, if that has yet to begin.
+    pub fn yet_to_begin(&self, site: SiteId) -> Option<Revision> {
+        self.published.get(&site).filter(|_| self.changes.in_force.contains_key(&site)).map(|it| it.label.revision)
+    }
+
+    /// Whether the plan that has this slice's changes is being delivered, or at most so many are in the queue up to it. A follower
+    /// has merged other saves than the leader, whose plans may come first. So its own is at hand only once it has begun.
+    pub fn is_at_hand(&self, site: SiteId, slice: Revision, most_queued: usize) -> bool {
+        let queued = self.changes.queue.batches.iter().filter(|it| it.follows < slice && it.slices.contains_key(&site));
+        let is_delivering = |it: &Change| it.follows < slice && it.parcels.contains_key(&site);
+        match self.is_pushing {
+            true => queued.count() <= most_queued,
+            false => queued.count() == 0 && !self.changes.being_delivered().any(is_delivering),
+        }
+    }
+
+    /// It rises whenever a plan leaves the queue, or begins.
+    pub fn steps(&self) -> u64 {
+        self.changes.steps
+    }
+
     /// These slices are new. They are one change, or part of the next if any of the sites is in another.
     pub(super) fn add_change(
         &mut self,
@@ -253,6 +275,7 @@ impl Stock {
         // One that undoes the last gives that its whole rest in which to come into force, though it had to wait too.
         let due = self.changes.rests_until(next).min(next.first + REST * (1 + u32::from(next.undoes_the_last)));
         let Some(batch) = self.changes.queue.batches.pop_front_if(|_| due <= out.now) else { return out.wake_by(due) };
+        self.changes.steps += 1;
         // Each keeper merges other saves, and would begin a plan of its own. By then the leader's has overtaken a follower's.
         let from = if self.is_pushing { out.now } else { out.now.max(batch.last + DELIVERY) };
         self.deliver(batch, from, out);
@@ -261,7 +284,7 @@ impl Stock {
 
     fn begin_change(&mut self, change: &mut Change, out: &Outside) {
         self.changes.rest(change.parcels.keys().copied().collect(), out.now);
-        change.has_begun = true;
+        (change.has_begun, self.changes.steps) = (true, self.changes.steps + 1);
         let left = change.deadline - out.now;
         change.ask_afresh(out.now, out.now + DELIVERY);
         change.take_turns(left + LAST_TURNS);

@@ -99,7 +99,11 @@ impl Leaf {
         let tree_since = last.map_or(duty.revision, |it| it.charge.tree_since);
         self.plans.retain(|plan| plan.revision() <= duty.revision);
         if self.plans.last().is_none_or(|newest| newest.superseded.is_some()) {
-            self.plans.push(Plan::new(duty.clone(), (as_of, tree_since), deadline, devices, out));
+            let mut plan = Plan::new(duty.clone(), (as_of, tree_since), deadline, devices, out);
+            let mut sent = self.plans.iter().filter(|it| it.is_reading).map(|it| &it.charge.duty.inputs);
+            plan.follows_the_same_rows =
+                sent.any(|sent| duty.inputs.iter().all(|input| !input.is_scheduled || sent.contains(input)));
+            self.plans.push(plan);
         }
     }
 

@@ -32,6 +32,9 @@ pub struct Plan {
     pub running: Option<Running>,
     /// Whether its rules have the readings of the leaf's last frame. No other plan takes an answer.
     pub is_reading: bool,
+    /// Whether it reads no schedule but those of a plan that was reading when it came. It then sends no row that was not being
+    /// sent, and need not wait for newer ones. Those may go with a later plan, which comes only if the keepers live.
+    pub follows_the_same_rows: bool,
     fallback: Option<Box<Fallback>>,
 }
 
@@ -108,6 +111,7 @@ impl Plan {
             superseded: None,
             doubted: None,
             is_reading: false,
+            follows_the_same_rows: false,
         }
     }
 
@@ -147,7 +151,7 @@ impl Plan {
         let Charge { duty: Duty { inputs, .. }, as_of, started, .. } = &self.charge;
         self.running.is_some()
             && out.has_come(devices.readable_from(inputs, *as_of, *started, out))
-            && (self.is_reading || out.has_come(self.has_its_rows_from(devices, out)))
+            && (self.is_reading || self.follows_the_same_rows || out.has_come(self.has_its_rows_from(devices, out)))
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
