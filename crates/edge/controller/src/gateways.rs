@@ -23,7 +23,7 @@ use crate::outside::Outside;
 use crate::parts::Parts;
 use crate::stock::Stock;
 
-/// The first host sends new assignments at once. In case that fails, each host in turn mentions them, this far apart.
+/// The first host sends new assignments at once, or else the standby that stands in for it. In case that fails, each host in turn mentions them, this far apart.
 const REMINDER_GAP: Duration = Duration::from_millis(250);
 /// A gateway that was paused or cut off has no other way to know that it missed a change, so reminders are repeated.
 const REMINDER_PERIOD: Duration = Duration::from_secs(1);
@@ -131,6 +131,7 @@ impl Gateways {
         &mut self,
         (old, slice): (Option<&Slice>, &Arc<Slice>),
         sealed: &SealedSlice,
+        stands_in: bool,
         stock: &Stock,
         out: &mut Outside,
     ) {
@@ -141,7 +142,7 @@ impl Gateways {
         if let Some(before) = before {
             self.note_moves(before, sealed, stock);
         }
-        if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
+        if (rank == 0 || stands_in) && slice.bytes_to_assign() <= out.memory.spare() {
             let old = old.into_iter().flat_map(Slice::assignments).map(|it| (NodeId::of(&it.gateway), it));
             let old = BTreeMap::from_iter(old);
             for (gateway, mut excerpt) in Assignments::of(slice).excerpts(sealed) {

@@ -53,6 +53,11 @@ impl Host {
         self.twins_heard.iter().take(self.rank).copied().fold(Instant::LONG_AGO, Instant::max)
     }
 
+    /// Whether some child has chosen this host, and each better twin has long been silent.
+    pub fn stands_in(&self, now: Instant) -> bool {
+        now - self.better_twin_heard() >= PATIENCE && self.callers.iter().any(|caller| caller.has_chosen_us(now))
+    }
+
     fn repeat_news(&mut self, now: Instant) {
         self.repeat_at = Instant::NEVER;
         if self.twins_told.iter().filter(|&&told| now - told < TICK).count() < 2 {
