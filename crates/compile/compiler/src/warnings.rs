@@ -203,9 +203,10 @@ impl LoneSensor {
         let (input, output) = (&program.relations[self.input], &program.relations[self.output]);
         let devices = grid.sheets.get(&program.relations[output.device_table()?].name)?.row_count();
         (self.setpoints as f64 >= NEARLY_ALL * devices as f64).then(|| {
+            let fate = if output.role == Role::Hold { "are left as they are" } else { "fail safe" };
             let (device, count, output) = (&self.device, self.setpoints, &output.name);
             Diagnostic::warning(format!(
-                "if `{device}` falls silent, {count} of the {devices} `{output}` setpoints fail safe"
+                "if `{device}` falls silent, {count} of the {devices} `{output}` setpoints {fate}"
             ))
             .at(&program.source, input.span, "they all could depend on this one reading")
             .help(format!("if the rules can do without it, declare `{}` as `optional`", input.name))

@@ -86,6 +86,14 @@ fn one_sensor_that_the_whole_grid_depends_on() {
 }
 
 #[test]
+fn a_silent_sensor_is_not_said_to_fail_an_output_safe_that_holds() {
+    let holds = "output switch(bus; on: 0..1) at bus hold.\n";
+    let rule = "switch(B, 1) if voltage(B, Own), voltage(\"f2b1\", V), V < Own.";
+    let warned = messages(&[FAILSAFE, holds, rule]);
+    assert!(warned.contains("48 of the 48 `switch` setpoints are left as they are"), "{warned}");
+}
+
+#[test]
 fn devices_that_no_rule_can_reach() {
     let ahead = "ahead(I, sum Kw) if inverter(I, _, _), inverter(J, _, Kw), J < I.\n";
     let first_has_no_sum = "limit(I, V * Kw) if inverter(I, B, _), voltage(B, V), ahead(I, Kw).";
