@@ -83,6 +83,20 @@ fn a_silence_excuses_only_the_value_that_lacks_its_gateway() {
 }
 
 #[test]
+fn a_silence_is_of_the_devices_that_its_gateway_has_then_and_not_of_those_that_it_gets_later() {
+    for (value, broken) in [(5, &[][..]), (6, &["convergence", "phantom"])] {
+        breaks(broken, |story| {
+            without_b(story, value);
+            story.record.plant.field.silences = vec![silence("bus/b", 12, 8000, 9500)];
+            let mut later = story.a[0].clone();
+            let Trace::Started { part, revision, outputs, .. } = &mut later else { panic!("not a duty") };
+            (*part, revision.0, *outputs) = (u64::MAX, 2, Vec::new());
+            story.b.push(later);
+        });
+    }
+}
+
+#[test]
 fn an_outage_excuses_the_lack_of_its_own_gateway_alone() {
     for (gateway, broken) in [("bus/b", &[][..]), ("bus/c", &["omission"])] {
         breaks(broken, |story| {
