@@ -183,3 +183,19 @@ fn rows_that_are_saved_just_after_a_tag_raise_neither_its_inverter_nor_that_ones
         assert!(outcome.writes("limit", "f1i1").last().unwrap().value.to_f64() > 0.0);
     }
 }
+
+/// Only `f1i2` could ever be permitted, so the other gateways read no schedule at all.
+#[test]
+fn a_rule_that_holds_for_want_of_a_row_bounds_the_failsafe_of_a_device_that_can_have_none() {
+    let mut stage = Stage::village("exports", 5.0);
+    let head = stage.0.program.text.split("\nlimit(I").next().unwrap();
+    stage.0.program.text = format!(
+        "{head}
+        permitted(I) if envelope(I, _), I = \"f1i2\".
+        limit(I, Rated) if inverter(I, _, Rated).
+        limit(I, 0.5) if inverter(I, _, _), not permitted(I)."
+    );
+    let outcome = with_fault(stage, 1.0, KILL, 3.0).play();
+    let lapse = outcome.writes("limit", "f1i1").find(|it| it.source == poletop_record::Source::Lapse);
+    assert_eq!(lapse.map(|it| it.value.to_f64()), Some(0.5));
+}

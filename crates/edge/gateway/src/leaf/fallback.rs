@@ -24,9 +24,8 @@ pub struct Fallback {
 }
 
 impl Fallback {
-    /// `None` if nothing bounds any of them.
+    /// `None` if nothing bounds any of them. A rule can do so by the lack of a row that this duty has no input for.
     pub fn new(charge @ Charge { duty, .. }: &Charge, devices: &mut Devices, out: &Outside) -> Option<Fallback> {
-        duty.inputs.iter().find(|input| input.is_scheduled || devices.states.has(input, charge.as_of))?;
         let circuit = duty.shape.fill(&duty.constants, out.memory)?.failsafes.filter(|it| is_sound_for(duty, it))?;
         let read = BTreeSet::from_iter(circuit.up.iter().flat_map(Step::reads));
         let mut fallback = Fallback {
