@@ -11,7 +11,8 @@ use poletop_plan::permit::InForce;
 use poletop_plan::schedule::Mark;
 use poletop_plan::{KeyId, NodeId, Revision, Revocations, SiteId};
 
-/// Beyond so many, it drops the second oldest. If it dropped the oldest, a stream of saves could keep them all out.
+/// Beyond so many, it drops the middle one. If it dropped the oldest, a stream of saves could keep them all out, and the next may be
+/// for the same slice and name the only rows that come.
 const MOST_AWAITED: usize = 4;
 /// That is a stop a day for eleven years. The bound is for a thief, who could list any number.
 const MOST_OLD_LIFTS: usize = 4_096;
@@ -117,7 +118,7 @@ impl Holdings {
         if let (Err(place), true) = (place, self.may_come_into_force(&new)) {
             self.awaited.insert(place, new);
             if self.awaited.len() > MOST_AWAITED {
-                self.awaited.remove(1);
+                self.awaited.remove(MOST_AWAITED / 2);
             }
         }
     }
