@@ -6,6 +6,7 @@ use super::*;
 use crate::Remote;
 use crate::edge::{Bands, Dated, Header, Kind, Note, Stranger, Up};
 use crate::link::Sender;
+use crate::order::Proof;
 use crate::timing::TICK;
 
 const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
@@ -416,6 +417,25 @@ fn endless_news_sends_a_child_little_over_an_answer_a_tick_and_the_last_is_sent(
     let answers = rig.out.notes.iter().filter(|(to, _)| *to == GATEWAYS[0]).filter_map(|(_, note)| note.frame.as_ref());
     let ids = Vec::from_iter(answers.map(|dated| dated.frame.id));
     assert!((150..220).contains(&ids.len()) && ids.last() == Some(&3_000), "{} in 30 s: {:?}", ids.len(), ids.last());
+}
+
+/// No value could change on the answer that the child has, and it has asked for no other.
+#[test]
+fn known_issue_an_answer_that_is_at_last_proved_to_be_in_order_is_sent_at_once() {
+    let mut rig = Rig::new();
+    let (oldest, at) = (rig.out.now, Remote { controller: NodeId(10), boot: 1, number: 1 });
+    (0..2).for_each(|place| rig.hear(place, 1));
+    let mut sent = |id, is_behind| {
+        let mut answer = Frame::empty(id, oldest);
+        answer.proofs.push(Proof { is_behind, ..Proof::of_a_gateway(at, None) });
+        rig.out.notes.clear();
+        rig.host.offer(std::iter::repeat(Some(Arc::new(answer))), false, rig.out.now);
+        rig.wait(TICK * 2);
+        GATEWAYS.iter().filter(|it| rig.out.notes.iter().any(|(to, note)| to == *it && note.frame.is_some())).count()
+    };
+    assert_eq!(sent(1, true), GATEWAYS.len());
+    poletop_known::Issue { measure: "children that are not told", right: 0.0, worst: 2.0 }
+        .counts(GATEWAYS.len() - sent(2, false));
 }
 
 /// The first host may have told it something else in between, which was no news.
