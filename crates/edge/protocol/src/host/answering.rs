@@ -19,6 +19,8 @@ impl Host {
         let hosts = 1 + self.twins.len();
         let better_twin_heard = self.better_twin_heard();
         let is_best = now - better_twin_heard > SOONEST;
+        // The better twin may have just died. But in a deeper tree, each level must prove a standby's answer anew.
+        let tells_all = has_news && self.choices.is_none() && self.places.iter().all(|place| place.is_gateway);
         for (at, (place, answer)) in self.places.iter_mut().zip(answers).enumerate() {
             let held = self.table.held(at);
             place.answer = answer;
@@ -35,7 +37,7 @@ impl Host {
                 let news = news.filter(|_| rank == 0 || is_at_work || is_paired);
                 let orphans = (is_an_orphan && is_at_work).then_some(wants);
                 if let Some(answer) = &place.answer
-                    && !caller.is_back_with_a_twin(better_twin_heard, &self.rhythm, now)
+                    && (tells_all || !caller.is_back_with_a_twin(better_twin_heard, &self.rhythm, now))
                 {
                     caller.offer(answer, news, orphans, &self.rhythm, now);
                 }

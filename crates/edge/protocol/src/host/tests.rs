@@ -1,6 +1,6 @@
 //! One host of an aggregator with two gateways, and a twin whose key may be stolen.
 
-use poletop_plan::{Band, Interval, Timing, TreeName};
+use poletop_plan::{Band, Interval, Lane, Timing, TreeName};
 
 use super::*;
 use crate::Remote;
@@ -72,12 +72,16 @@ impl Rig {
     }
 
     fn under(timing: Timing) -> Rig {
+        Rig::at(1, timing)
+    }
+
+    fn at(depth: Lane, timing: Timing) -> Rig {
         let member = |id: NodeId| Member { position: id.0 as u32, hosts: vec![id], gateways: 1, is_gateway: true };
         let family = Family {
             timing,
             me: NodeId(10),
             part: PART,
-            depth: 1,
+            depth,
             twins: TWINS.into(),
             rank: 1,
             children: GATEWAYS.map(member).into(),
@@ -371,6 +375,23 @@ fn a_standby_that_is_asked_for_an_echo_sends_no_more_once_a_better_twin_is_heard
         rig.out.notes.iter().filter(|(to, note)| *to == GATEWAYS[0] && note.frame.is_some()).count()
     };
     assert_eq!([answers(TWINS[0]), answers(TWINS[1])], [1, 2]);
+}
+
+/// The better twin may have died since, or its own packet may be lost.
+#[test]
+fn in_a_flat_tree_a_standby_that_has_given_only_an_echo_still_tells_news() {
+    let mut rig = Rig::at(0, Timing::USUAL);
+    rig.hear_an_urgent_note(0, 5);
+    let mut answer = Frame::empty(1, rig.out.now);
+    rig.host.offer([Some(Arc::new(answer.clone())), None].into_iter(), false, rig.out.now);
+    rig.wait(TICK / 2);
+    rig.hear_from(TWINS[0], 1, 1).unwrap();
+    rig.out.notes.clear();
+    answer.id = 2;
+    answer.rows.push([1]);
+    rig.host.offer([Some(Arc::new(answer)), None].into_iter(), true, rig.out.now);
+    rig.wait(TICK / 20);
+    assert!(rig.out.notes.iter().any(|(to, note)| *to == GATEWAYS[0] && note.frame.is_some()));
 }
 
 #[test]
