@@ -1,6 +1,6 @@
 //! The whole record of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use poletop_language::{Grid, Program};
@@ -58,6 +58,9 @@ pub struct Run {
     /// In a simulation: of all that each board sent and that gateways sent to it, with the times.
     #[serde(default)]
     pub packets_digest: u64,
+    /// Those that kept no traces, in a run in which others did.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub untraced_areas: BTreeSet<String>,
 }
 
 impl Record {

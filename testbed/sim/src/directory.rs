@@ -1,5 +1,8 @@
 //! Where each board is. A board is known by its row in `controller.csv`.
 
+use std::collections::BTreeSet;
+use std::num::NonZeroUsize;
+
 use poletop_plan::NodeId;
 use poletop_plant::Plant;
 use poletop_scenario::Roster;
@@ -47,12 +50,16 @@ impl Directory {
 pub struct Areas {
     membership: Membership,
     rows: FxHashMap<String, usize>,
+    /// Those that keep no traces, even if the scenario has them.
+    pub untraced: BTreeSet<String>,
 }
 
 impl Areas {
-    pub fn of(membership: &Membership) -> Areas {
+    pub fn of(membership: Membership, roster: &Roster, trace_every: Option<NonZeroUsize>) -> Areas {
         let rows = membership.members.iter().map(|member| member.name.clone()).zip(0..).collect();
-        Areas { membership: membership.clone(), rows }
+        let all = BTreeSet::from_iter(roster.0.iter().map(|member| &member.area));
+        let untraced = all.into_iter().enumerate().filter(|&(place, _)| trace_every.is_some_and(|it| place % it != 0));
+        Areas { membership, rows, untraced: untraced.map(|(_, area)| area.clone()).collect() }
     }
 
     /// With the membership, which knows its area.

@@ -48,7 +48,7 @@ pub fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
 
 /// What `poletop init` would have written for each gateway.
 pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
-    Box::new(move |GatewayInfo { name, controller, .. }, boot| {
+    Box::new(move |GatewayInfo { name, area, controller, .. }, boot| {
         let contacts = areas.named(controller).into_iter().flat_map(|(home, area)| area.gateway_contacts(home));
         let id = NodeId::of(name);
         Config {
@@ -59,7 +59,7 @@ pub fn configure(areas: Arc<Areas>, trace: bool) -> Configure {
             contacts: contacts
                 .map(|member| Contact { name: member.name.as_str().into(), address: "".into() })
                 .collect(),
-            trace,
+            trace: trace && !areas.untraced.contains(&**area),
             signatures: Box::new(Checksums),
             security: Box::new(Unsecured { me: id, is_gateway: true }),
         }

@@ -18,7 +18,7 @@ mod transport;
 mod world;
 
 use poletop_plan::NodeId;
-use poletop_record::Record;
+use poletop_record::{Record, Time};
 use poletop_scenario::Scenario;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,6 +37,24 @@ pub struct Options {
     pub unlimited_for: std::time::Duration,
     /// Is told why a request of the scenario was refused. The record has only that it was.
     pub complain: Option<fn(&str)>,
+    /// Only one area in this many keeps traces, so that the record of a large grid fits in memory.
+    pub trace_every: Option<std::num::NonZeroUsize>,
+    /// Is told how things stand, once in each simulated second.
+    pub watch: Option<fn(Progress)>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Progress {
+    /// Since the boards were switched on.
+    pub now: Time,
+    /// Second 0, once it has come.
+    pub zero: Option<Time>,
+    /// How many of the operator's requests have been saved.
+    pub saved: usize,
+    /// The devices that the first program drives, and those of them that have had a computed setpoint.
+    pub driven: usize,
+    pub controlled: usize,
+    pub failsafe_inverters: usize,
 }
 
 /// Fails if the grid or the first program is refused, or if a save is acknowledged before it is on two disks. All else

@@ -1,19 +1,21 @@
 //! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
 
 use std::hash::Hasher;
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plant::{Facts, GridModel, Outage};
-use poletop_record::{Record, Replay, Run, Time, Usage};
-use poletop_scenario::{Action, Group, Network, Scenario, Timeline};
+use poletop_record::{Answer, Record, Replay, Run, Time, Usage};
+use poletop_scenario::{Action, Group, Network, Roster, Scenario, Timeline};
 use poletop_setup::Membership;
 use rayon::prelude::*;
 
-use crate::Options;
 use crate::board::Board;
+use crate::directory::Areas;
 use crate::operator::{Operator, PATIENCE};
 use crate::region::{Region, Surroundings};
 use crate::world::World;
+use crate::{Options, Progress};
 
 /// Up to this many controllers, second 0 comes by [`Scenario::start_limit`], as in a real run. A larger grid is given that long again
 /// and again, for as long as its first deploy is under way or more devices come under control.
@@ -27,18 +29,21 @@ pub struct Story<'a> {
     /// What is in force, as far as the operator has been told.
     replay: Replay,
     record: Record,
+    watch: Option<fn(Progress)>,
 }
 
 impl Story<'_> {
     pub fn new(scenario: &Scenario, options: Options) -> anyhow::Result<Story<'_>> {
-        let membership = Membership::of(&scenario.grid)?;
-        let world = World::new(scenario, &membership, options)?;
-        let keepers = membership.keepers.iter().filter_map(|name| world.row_of(name)).collect();
+        let (membership, roster) = (Membership::of(&scenario.grid)?, Roster::of(&scenario.grid));
+        let keepers = membership.keepers.iter().filter_map(|name| roster.index_of(name)).collect();
+        let areas = Arc::new(Areas::of(membership, &roster, options.trace_every.filter(|_| scenario.trace)));
+        let world = World::new(scenario, &roster, areas.clone(), options)?;
         let run = Run {
             seed: scenario.seed,
             simulated: true,
             ends_frozen: scenario.ends_frozen(),
-            roster: poletop_scenario::Roster::of(&scenario.grid),
+            roster,
+            untraced_areas: areas.untraced.clone(),
             links: vec![(Time(0), scenario.links)],
             ..Run::default()
         };
@@ -49,6 +54,7 @@ impl Story<'_> {
             operator: Operator::new(keepers, options.complain),
             replay: Replay::default(),
             record,
+            watch: options.watch,
         })
     }
 
@@ -130,7 +136,11 @@ impl Story<'_> {
     }
 
     fn step(&mut self, limit: Time) {
+        let before = self.world.now();
         self.world.step(limit);
+        if let Some(watch) = self.watch.filter(|_| before.seconds().floor() < self.world.now().seconds().floor()) {
+            watch(self.progress());
+        }
         for saved in self.operator.advance(&mut self.world) {
             let request = &self.operator.requests[&self.operator.operations[saved].request];
             let now = self.world.now();
@@ -141,6 +151,18 @@ impl Story<'_> {
                 self.world.for_each_plant(|plant| plant.handle_facts(now, &facts));
             }
         }
+    }
+
+    fn progress(&mut self) -> Progress {
+        let saved = self.operator.operations.iter().filter(|it| matches!(it.answer, Answer::Saved(_))).count();
+        let zero = Some(self.record.run.zero).filter(|&zero| zero > Time(0));
+        let mut all = Progress { now: self.world.now(), zero, saved, ..Progress::default() };
+        for part in self.world.plants().map(|plant| plant.progress()) {
+            all.driven += part.driven;
+            all.controlled += part.controlled;
+            all.failsafe_inverters += part.failsafe_inverters;
+        }
+        all
     }
 
     fn members(&self, group: Group) -> Vec<usize> {

@@ -10,8 +10,7 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 use poletop_plant::{Outage, Plant};
 use poletop_record::Time;
-use poletop_scenario::{Fault, Happening, Network, Scenario};
-use poletop_setup::Membership;
+use poletop_scenario::{Fault, Happening, Network, Roster, Scenario};
 use rayon::prelude::*;
 
 use crate::Options;
@@ -38,24 +37,22 @@ pub struct World {
 
 impl World {
     /// With every board just switched on, and every disk empty.
-    pub fn new(scenario: &Scenario, membership: &Membership, options: Options) -> anyhow::Result<World> {
+    pub fn new(scenario: &Scenario, members: &Roster, areas: Arc<Areas>, options: Options) -> anyhow::Result<World> {
         anyhow::ensure!(
             scenario.opendss.is_none(),
             "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
         );
-        let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
-        let directory = Arc::new(Directory::new(&members, &plants));
-        let areas = Arc::new(Areas::of(membership));
+        let directory = Arc::new(Directory::new(members, &plants));
         let rows = |&[one, other]: &[_; 2]| Some([directory.row_of(one)?, directory.row_of(other)?]);
         let dead_links = Vec::from_iter(options.dead_links.iter().filter_map(rows));
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
         let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
             plant.start_gateways(crate::gateways::configure(areas.clone(), scenario.trace));
-            let board = |row| Board::new(row, &areas, scenario, &mut random);
+            let board = |row| Board::new((row, &members.0[row].area), &areas, scenario, &mut random);
             let boards = directory.rows_in(index).map(board).collect();
-            let network = Network::new(&members, scenario.links, random.u64(..));
+            let network = Network::new(members, scenario.links, random.u64(..));
             let around = Surroundings {
                 agenda: Agenda::default(),
                 transport: Transport::new(network, directory.clone(), index, dead_links.clone()),

@@ -12,14 +12,13 @@ mod history;
 mod overrides;
 mod reach;
 mod revisions;
+mod sample;
 mod starts;
 mod stops;
 mod tally;
 mod troubles;
 mod verdict;
 mod withheld;
-
-use std::collections::BTreeMap;
 
 use poletop_plan::Revision;
 use poletop_record::{Record, Time};
@@ -48,9 +47,13 @@ pub fn verify(record: &Record) -> Verdict {
 
 pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     let overrides = overrides::Overrides::new(record);
-    let mut tallies = match claims::merged_from(record) {
+    let check = |record: &Record| match claims::merged_from(record) {
         None => check_a_program(record, effort),
         Some(_) => check_several(record, &overrides, effort),
+    };
+    let mut tallies = match sample::parts(record) {
+        None => check(record),
+        Some([traced, rest]) => check(&traced).merged(check(&rest)),
     };
     lost_save::check(record, &mut tallies.lost_save);
     checks::overrides::check(record, &overrides, &mut tallies.overrides);
@@ -78,31 +81,6 @@ fn check_several(record: &Record, overrides: &overrides::Overrides, effort: Effo
         tallies = tallies.merged(check_a_program(&alone, effort).of(&program, &alone));
     }
     tallies.merged(checks::merging::check(record, &claims, overrides))
-}
-
-/// How long each acknowledged change took to be in force at each output and state that it concerned and could reach.
-/// These are the cases of the check `in_force`. A run with no traces shows only its writes.
-pub fn times_in_force(record: &Record) -> Vec<InForce> {
-    if claims::merged_from(record).is_none() {
-        return times_of_a_program(record);
-    }
-    let (claims, mut alone) = (Claims::read(record), record.clone());
-    let of_one = |program| {
-        claims.narrow(&mut alone, record, &program);
-        times_of_a_program(&alone)
-    };
-    claims::programs(record).into_iter().flat_map(of_one).collect()
-}
-
-fn times_of_a_program(record: &Record) -> Vec<InForce> {
-    let cuts = Cuts::new(record);
-    let changes = Changes::new(&cuts);
-    let note = |revision: &revisions::Prepared| {
-        changes.note(revision);
-        Tallies::default()
-    };
-    revisions::judge_each(record, Effort::Bounded, &BTreeMap::new(), |_| false, note);
-    changes.times().into_iter().flatten().collect()
 }
 
 /// Those that had been saved by this time of a run, and that nothing can have lifted.
@@ -147,7 +125,7 @@ fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tall
         bystanders.note(revision);
         tallies.merged(served.check(revision))
     });
-    changes.check(&mut tallies.in_force);
+    tallies.times_in_force = changes.check(&mut tallies.in_force);
     bystanders.check(&mut tallies.bystanders);
     tallies.phantom.unchecked += served.count() - tallies.phantom.checked;
     tallies.stale.unchecked += failsafes.count() - tallies.stale.checked;

@@ -101,6 +101,7 @@ pub struct Tallies {
     pub overrides: Tally,
     pub schedules: Tally,
     pub bystanders: Tally,
+    pub times_in_force: Vec<crate::InForce>,
 }
 
 impl Tallies {
@@ -120,6 +121,7 @@ impl Tallies {
             overrides,
             schedules,
             bystanders,
+            times_in_force: _,
         } = self;
         [
             convergence,
@@ -156,6 +158,7 @@ impl Tallies {
 
     pub fn merged(mut self, mut other: Tallies) -> Tallies {
         self.each().into_iter().zip(other.each()).for_each(|(ours, theirs)| ours.add(std::mem::take(theirs)));
+        self.times_in_force.append(&mut other.times_in_force);
         self
     }
 }

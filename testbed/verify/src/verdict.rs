@@ -28,6 +28,9 @@ pub struct Verdict {
     pub excused: Vec<String>,
     /// As in [`poletop_record::Totals`]. They are not held against promise 4, but equipment that took them would break it.
     pub late_failsafes: u64,
+    /// How long each acknowledged change took to be in force at each output and state that it concerned and could reach.
+    /// These are the cases of the check `in_force`. A run with no traces shows only its writes.
+    pub times_in_force: Vec<crate::InForce>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,8 +87,9 @@ impl Verdict {
         let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
             tally.examples.drain(..).map(move |finding| Violation::new(record, check, finding))
         });
-        let late_failsafes = record.plant.totals.late_failsafes;
-        Verdict { violations, checked, unchecked, examples: examples.collect(), excused, late_failsafes }
+        let (examples, late_failsafes) = (examples.collect(), record.plant.totals.late_failsafes);
+        let times_in_force = tallies.times_in_force;
+        Verdict { violations, checked, unchecked, examples, excused, late_failsafes, times_in_force }
     }
 
     pub fn promises_kept(&self) -> bool {

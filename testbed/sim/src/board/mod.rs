@@ -109,7 +109,7 @@ impl Signatures for Checksums {
 }
 
 impl Board {
-    pub fn new(row: usize, areas: &Areas, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
+    pub fn new((row, area): (usize, &str), areas: &Areas, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
         let (member, membership) = areas.member(row);
         let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
         let keepers = membership.keepers.iter().map(contact);
@@ -121,7 +121,7 @@ impl Board {
             may_keep,
             cores: scenario.board_cores,
             wrong_bands: scenario.wrong_bands,
-            trace: scenario.trace,
+            trace: scenario.trace && !areas.untraced.contains(area),
             clock_stops_in_pauses: scenario.clocks_stop_in_pauses,
         };
         Board {

@@ -138,7 +138,7 @@ impl<'c, 'a> Changes<'c, 'a> {
     }
 
     /// Each case, or `None` for one that is unchecked. Call [`Changes::note`] first.
-    pub fn times(&self) -> Vec<Option<InForce>> {
+    fn times(&self) -> Vec<Option<InForce>> {
         let record = self.cuts.record;
         let (spells, reach, mut writers, mut times) =
             (self.spells(), Reach::by_way_of_hosts(record), BTreeMap::new(), Vec::new());
@@ -166,9 +166,11 @@ impl<'c, 'a> Changes<'c, 'a> {
         times
     }
 
-    pub fn check(&self, tally: &mut Tally) {
-        for case in self.times() {
-            let Some(InForce { revision, output, device, from, took }) = case else {
+    /// Gives back the cases that it checked.
+    pub fn check(&self, tally: &mut Tally) -> Vec<InForce> {
+        let times = self.times();
+        for case in &times {
+            let &Some(InForce { revision, ref output, ref device, from, took }) = case else {
                 tally.unchecked += 1;
                 continue;
             };
@@ -177,9 +179,10 @@ impl<'c, 'a> Changes<'c, 'a> {
             if took > WITHIN && (took > WITHIN_ON_HARSH_LINKS || !is_harsh()) {
                 let what =
                     format!("stayed on an older revision for {took:.3?}, though {revision} could reach it from {from}");
-                tally.violated(from + took, || Finding::new(from + took, what).about(&output, &device));
+                tally.violated(from + took, || Finding::new(from + took, what).about(output, device));
             }
         }
+        times.into_iter().flatten().collect()
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_plan::Revision;
 use poletop_record::{Answer, FaultKind, HistoryEntry, Operation, OverrideRequest, Saved, Source, Write};
 use poletop_scenario::{Override, Overriding};
-use poletop_verify::{times_in_force, verify};
+use poletop_verify::verify;
 
 use crate::fault;
 use crate::honest::{Story, ms, operation};
@@ -38,7 +38,7 @@ fn a_device_may_stay_on_an_old_revision_only_if_the_change_does_not_concern_it()
     assert_eq!(verify(&record).violations.in_force, 1);
     (record.traces, record.plant.traces) = (Vec::new(), Vec::new());
     assert_eq!(verify(&record).violations.in_force, 1);
-    let times = times_in_force(&record);
+    let times = verify(&record).times_in_force;
     assert_eq!(Vec::from_iter(times.iter().map(|it| (&*it.device, it.took))), [("l", Duration::from_secs(8))]);
 }
 

@@ -54,10 +54,7 @@ impl Outputs {
             (poletop_verify::verify(record), saving.join().expect("saving does not panic"))
         });
         let mut report = Report::with_hosts(record, verdict.violations, verdict.checked, &crate::hosts::of(record));
-        if record.revisions.len() > 1 {
-            let times = poletop_verify::times_in_force(record);
-            report.note_times_in_force(record, times.into_iter().map(|it| (it.revision, it.took)));
-        }
+        report.note_times_in_force(record, verdict.times_in_force.iter().map(|it| (it.revision, it.took)));
         warn_of_idle_devices(record);
         print!("{report}");
         let any_program = poletop_timing::time(record, &report);

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use anstream::eprintln;
 use poletop_scenario::{ProgramText, Scenario};
-use poletop_sim::Options;
+use poletop_sim::{Options, Progress};
 
 use super::conclude::Outputs;
 use crate::scenario_file::ScenarioFile;
@@ -33,6 +33,14 @@ pub struct Sim {
     /// Run this many parts of the grid side by side. Each count draws other chances from the seed [default: by its size]
     #[arg(long, value_name = "N")]
     regions: Option<usize>,
+    // Off by default, since it leaves most cuts unchecked. It saves most of the record's memory, so give it for a grid whose
+    // traces would not fit. See journal/a-million-simulated.md.
+    /// Keep the traces of only one area in N. The others get the checks that need none
+    #[arg(long, value_name = "N")]
+    trace_every: Option<std::num::NonZeroUsize>,
+    /// Print how things stand after each simulated second
+    #[arg(long)]
+    progress: bool,
 }
 
 impl Sim {
@@ -53,6 +61,8 @@ impl Sim {
             regions: self.regions,
             keepers_work_for_free: self.free_keepers,
             complain,
+            trace_every: self.trace_every,
+            watch: self.progress.then_some(show),
             ..Options::default()
         };
         let record = poletop_sim::simulate(&scenario, options())?;
@@ -60,6 +70,14 @@ impl Sim {
             rivals.iter().map(|rival| poletop_sim::simulate(rival, options())).collect::<Result<_, _>>()?;
         self.outputs.conclude_beside(&record, &others)
     }
+}
+
+fn show(Progress { now, zero, saved, driven, controlled, failsafe_inverters }: Progress) {
+    let phase = zero.map_or("starting".into(), |zero| format!("second {:.0}", (now - zero).as_secs_f64()));
+    eprintln!(
+        "{:.0} s, {phase}: {saved} saved, {controlled} of {driven} controlled, {failsafe_inverters} in fail-safe",
+        now.seconds()
+    );
 }
 
 fn with_program(scenario: &Scenario, path: &Path) -> anyhow::Result<Scenario> {
