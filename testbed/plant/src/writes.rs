@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use poletop_language::Number;
+use poletop_plan::Snug;
 use poletop_record::{Source, Spans, Time, Write};
 
 #[derive(Default)]
@@ -50,8 +51,7 @@ impl Writes {
         if !keep {
             log.writes.clear();
         }
-        poletop_record::make_room(&mut log.writes, 1);
-        log.writes.push(write);
+        log.writes.push_snug(write);
     }
 
     pub fn set_failsafe(&mut self, output: &Arc<str>, in_failsafe: bool) {
@@ -81,8 +81,7 @@ impl Writes {
 
     fn log(&mut self, output: &Arc<str>) -> &mut OutputLog {
         let index = self.outputs.iter().position(|log| log.name == *output).unwrap_or_else(|| {
-            self.outputs.reserve_exact(1);
-            self.outputs.push(OutputLog {
+            self.outputs.push_snug(OutputLog {
                 name: output.clone(),
                 writes: Vec::new(),
                 failsafe: None,

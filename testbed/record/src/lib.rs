@@ -4,7 +4,6 @@
 //! Only the traces come from controllers and gateways, and a checker takes them as claims to confirm.
 
 mod disk;
-mod growth;
 mod merge;
 mod overrides;
 mod plant;
@@ -18,7 +17,6 @@ mod spans;
 mod time;
 mod traces;
 
-pub use growth::make_room;
 pub use merge::Share;
 pub use overrides::{Obedience, OverrideRequest};
 pub use plant::{

@@ -1,6 +1,7 @@
 //! One device's readings of one input, packed: Lakeshore takes 14 million a minute.
 
 use poletop_language::Number;
+use poletop_plan::Snug;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -53,7 +54,7 @@ impl Series {
     /// Adds a reading no earlier than the last.
     pub fn push(&mut self, at: Time, values: &[Number]) {
         if self.count.is_multiple_of(BLOCK) {
-            self.blocks.push((at, self.bytes.len()));
+            self.blocks.push_snug((at, self.bytes.len()));
             self.last = Cursor::start_of_block(at, values.len());
         }
         let period = at.0 as i64 - self.last.sample.at.0 as i64;
@@ -122,7 +123,7 @@ impl Series {
 
 /// Postcard writes a small number, of either sign, in few bytes.
 fn put(bytes: &mut Vec<u8>, number: i64) {
-    crate::make_room(bytes, 10);
+    bytes.make_room(10);
     bytes.extend_from_slice(postcard::to_slice(&number, &mut [0; 10]).expect("ten bytes hold any i64"));
 }
 

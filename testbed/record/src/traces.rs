@@ -1,6 +1,6 @@
 //! What one start of one controller or gateway said about the cuts behind its setpoints.
 
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, Snug};
 use poletop_protocol::Trace;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ impl Traces {
     }
 
     pub fn push(&mut self, trace: &Trace) {
-        crate::make_room(&mut self.bytes, USUAL_BYTES);
+        self.bytes.make_room(USUAL_BYTES);
         postcard::to_io(trace, &mut self.bytes).expect("a trace always encodes");
     }
 

@@ -5,7 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, ProgramName, Revision, SharesName};
+use poletop_plan::{
+    Command, Input, Lane, NodeId, Output, OutputKind, PlanName, ProgramName, Revision, SharesName, Snug,
+};
 use poletop_protocol::report::is_clock;
 use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
@@ -202,8 +204,7 @@ impl<'a> Start<'a> {
                     // Most only renew the one before.
                     let same = part.servings.last().map(|last| &last.outputs).filter(|last| last[..] == outputs);
                     let outputs = same.cloned().unwrap_or_else(|| outputs.into());
-                    poletop_record::make_room(&mut part.servings, 1);
-                    part.servings.push(Serving {
+                    part.servings.push_snug(Serving {
                         order: (traces.boot, place),
                         host,
                         answer,

@@ -55,6 +55,7 @@ impl Evaluator {
         cells.resize(up_cells, Cell::default());
         cells.resize(up_cells + circuit.from_parent.len(), Cell::mark());
         cells.resize(cells.len() + circuit.down.len(), Cell::default());
+        cells.shrink_to_fit();
         Evaluator {
             readers: Readers::new(&circuit, cells.len()),
             is_stale: vec![true; circuit.up.len() + circuit.down.len()],

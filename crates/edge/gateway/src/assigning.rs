@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{
-    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, SiteId, TimedAtom,
+    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, SiteId, Snug, TimedAtom,
 };
 use poletop_protocol::message::{Age, Narrowing};
 use poletop_protocol::timing::{HANDOVER, RETRY};
@@ -181,7 +181,7 @@ impl Gateway {
                 if let Some(host) = served_by {
                     leaf.begin_quietly(host);
                 }
-                self.leaves.push(leaf);
+                self.leaves.push_snug(leaf);
             }
         }
         for (input, ranges) in self.leaves.iter().flat_map(Leaf::inputs_with_ranges) {

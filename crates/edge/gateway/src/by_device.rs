@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, DerefMut};
 
-use poletop_plan::DeviceName;
+use poletop_plan::{DeviceName, Snug};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -33,7 +33,7 @@ impl<T: OfDevice> ByDevice<T> {
 
     pub fn push(&mut self, item: T) {
         self.places.entry(item.device().clone()).or_default().push(self.items.len());
-        self.items.push(item);
+        self.items.push_snug(item);
     }
 
     pub fn retain(&mut self, stays: impl Fn(&T) -> bool) {

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Duty, Input, Ranges, Timing};
+use poletop_plan::{DeviceName, Duty, Input, Ranges, Snug, Timing};
 use poletop_protocol::history::{Cause, InputName, InputSummary, Spell};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
@@ -215,7 +215,7 @@ impl Sensors {
             Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
             Some(sensor) => (sensor.columns, sensor.sample, sensor.is_offered) = (columns.clone(), None, true),
             None => {
-                self.sensors.push(Sensor {
+                self.sensors.push_snug(Sensor {
                     columns: columns.clone(),
                     sample: None,
                     sampled: Instant::LONG_AGO,

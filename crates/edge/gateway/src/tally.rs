@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_number::{Bounds, Number};
-use poletop_plan::Ranges;
+use poletop_plan::{Ranges, Snug};
 use poletop_protocol::history::{Cause, InputSummary, Spell, Spread};
 use poletop_protocol::leaf::Values;
 use smallvec::{SmallVec, smallvec};
@@ -158,14 +158,16 @@ impl InputTally {
         if let Some(cause) = cause.filter(|_| is_in_range) {
             match self.by_cause.iter().position(|it| it.0 == cause && it.1 == columns) {
                 Some(at) => add_to(&mut self.by_cause[at].2),
-                None if self.by_cause.len() < MOST_CAUSES => self.by_cause.push((cause, columns.clone(), run.to_vec())),
+                None if self.by_cause.len() < MOST_CAUSES => {
+                    self.by_cause.push_snug((cause, columns.clone(), run.to_vec()));
+                }
                 None => {}
             }
         }
         match self.tallies.iter().position(|it| it.0 == columns && it.1 == is_in_range) {
             Some(at) => add_to(&mut self.tallies[at].2),
             None if self.tallies.len() < MOST_SETS_OF_COLUMNS => {
-                self.tallies.push((columns, is_in_range, run.to_vec()))
+                self.tallies.push_snug((columns, is_in_range, run.to_vec()));
             }
             None => self.has_gap = true,
         }

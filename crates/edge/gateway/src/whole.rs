@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use poletop_plan::{Command, Revision};
+use poletop_plan::{Command, Revision, Snug};
 use poletop_protocol::{Frame, Instant};
 
 use crate::rollout::ROLLOUT;
@@ -39,7 +39,14 @@ impl Reach {
             Some(same) if oldest < same.oldest => {}
             Some(same) => (same.oldest, same.left_for, same.lacks_a_gateway) = (oldest, left_for, lacks_a_gateway),
             None => {
-                self.0.push(Reached { revision, unreached, oldest, matched_by: revision, left_for, lacks_a_gateway })
+                self.0.push_snug(Reached {
+                    revision,
+                    unreached,
+                    oldest,
+                    matched_by: revision,
+                    left_for,
+                    lacks_a_gateway,
+                });
             }
         }
         self.0.retain(|it| now - it.oldest < ROLLOUT);

@@ -10,7 +10,7 @@ use poletop_language::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{DeviceName, NodeId, Output, Revision};
+use poletop_plan::{DeviceName, NodeId, Output, Revision, Snug};
 use poletop_record::{Obedience, PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
@@ -426,8 +426,7 @@ impl FieldGateway {
             Trace::Read { readings, .. } => readings.iter_mut().flatten().for_each(|it| convert(&mut it.taken)),
             Trace::Served { expires, .. } => {
                 convert(expires);
-                poletop_record::make_room(&mut traces.served_at, 1);
-                traces.served_at.push(now);
+                traces.served_at.push_snug(now);
             }
             Trace::Claimed { at, claim, .. } => {
                 *at = Instant(now.0 as i64);

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use poletop_part::{Basis, Computation, Node, Received, Sight, Unusable, View, Wishes};
-use poletop_plan::{Band, Part, Revision};
+use poletop_plan::{Band, Part, Revision, Snug};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::Heard;
 use poletop_protocol::host::Host;
@@ -108,6 +108,7 @@ impl Computations {
             }
             let (part, stand_ins, wanted_since) = (part.clone(), StandIns::default(), Instant::NEVER);
             let live = Live { part, computation, stand_ins, wanted_since, offered: None, untraced: None, leads: false };
+            self.each.make_room(1);
             self.each.insert(at, live);
         }
     }

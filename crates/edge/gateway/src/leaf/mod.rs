@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use plan::{Charge, Plan};
 use poletop_part::Received;
-use poletop_plan::{Assignment, Contact, Duty, Input, NodeId, Ranges, Revision};
+use poletop_plan::{Assignment, Contact, Duty, Input, NodeId, Ranges, Revision, Snug};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::leaf::Values;
@@ -99,7 +99,7 @@ impl Leaf {
         let tree_since = last.map_or(duty.revision, |it| it.charge.tree_since);
         self.plans.retain(|plan| plan.revision() <= duty.revision);
         if self.plans.last().is_none_or(|newest| newest.superseded.is_some()) {
-            self.plans.push(Plan::new(duty.clone(), (as_of, tree_since), deadline, devices, out));
+            self.plans.push_snug(Plan::new(duty.clone(), (as_of, tree_since), deadline, devices, out));
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use poletop_number::Number;
-use poletop_plan::{Assignment, Command, Duty, Output, OutputKind, ProgramName, Revision};
+use poletop_plan::{Assignment, Command, Duty, Output, OutputKind, ProgramName, Revision, Snug};
 use poletop_protocol::timing::PATIENCE;
 
 use super::{Basis, Offer, Outputs, Port};
@@ -146,7 +146,7 @@ impl Port {
             (self.basis.revision, self.scheduled) = Default::default();
             self.writer.backers.clear();
             let (program, standing) = (ProgramName::MAIN, Membership::Member);
-            self.claimants.push(Claimant { program, port, standing, traced_until: Some(Instant::NEVER) });
+            self.claimants.push_snug(Claimant { program, port, standing, traced_until: Some(Instant::NEVER) });
         }
     }
 
@@ -160,6 +160,7 @@ impl Port {
         let earlier = found.map_or(0, |place| self.claimants.remove(place).port.writer.version);
         (port.writer.unmerged, port.writer.version) = (Some(Vec::new()), earlier.max(self.writer.version));
         let (Ok(place) | Err(place)) = found;
+        self.claimants.make_room(1);
         self.claimants.insert(
             place,
             Claimant { program: program.clone(), port, standing: Membership::Gone, traced_until: Some(Instant::NEVER) },

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::permit::VERSIONS_IN_A_PERMIT;
-use poletop_plan::{DeviceName, NodeId, Revision, Timing};
+use poletop_plan::{DeviceName, NodeId, Revision, Snug, Timing};
 
 use super::Grant;
 use crate::outside::Outside;
@@ -80,7 +80,7 @@ impl Writer {
     pub fn tell(&mut self, action: Action, out: &mut Outside) {
         match (&mut self.unmerged, action) {
             (None, action) => out.actions.push_back(action),
-            (Some(writes), Action::Write(write)) => writes.push(write),
+            (Some(writes), Action::Write(write)) => _ = writes.push_snug(write),
             (Some(_), _) => {}
         }
     }
@@ -133,7 +133,7 @@ impl Writer {
     pub fn note_backer(&mut self, grant: &Grant) {
         match self.backers.iter_mut().find(|(host, _)| host == grant.host) {
             Some((_, until)) => *until = grant.expires.max(*until),
-            None => self.backers.push((grant.host.clone(), grant.expires)),
+            None => _ = self.backers.push_snug((grant.host.clone(), grant.expires)),
         }
     }
 

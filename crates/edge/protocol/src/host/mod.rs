@@ -238,6 +238,7 @@ impl Host {
     /// frames with it.
     pub fn set_hosts(&mut self, family: Family, post: &impl Post) {
         let mut before = Vec::from_iter(std::mem::take(&mut self.callers).into_iter().map(Some));
+        self.callers.reserve_exact(family.children.iter().map(|child| child.hosts.len()).sum());
         for (at, (place, child)) in self.places.iter_mut().zip(&family.children).enumerate() {
             let (first, channel) = (self.callers.len(), Channel { child: child.position, ..self.part });
             for &node in &child.hosts {

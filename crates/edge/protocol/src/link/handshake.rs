@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, Snug};
 
 use super::clock::PeerClock;
 use super::header::{CHALLENGE, HELLO, Index, PROVEN_HELLO, SHORT_INDEXES, WELCOME, index_of};
@@ -213,6 +213,7 @@ impl Links {
         let is_new_start = peer.connection.is_none();
         let connection =
             peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
+        connection.sessions.make_room(1);
         connection.sessions.insert(0, session);
         connection.aliases.doubt();
         (connection.origin, connection.unanswered) = (origin, 0);

@@ -79,7 +79,7 @@ struct Path {
 }
 
 enum Width {
-    Wide(Watch),
+    Wide(Box<Watch>),
     /// With the last probe, and the time from that to the next.
     Narrow(Sent, Duration),
 }
@@ -165,7 +165,7 @@ impl Paths {
         // Most paths are as narrow in one direction as in the other.
         let guess = || match to {
             Route::Origin(address) if self.cutters.contains(&name_of(address)) => Width::Narrow(sent, FIRST_PROBE),
-            _ => Width::Wide(Watch::default()),
+            _ => Width::Wide(Box::default()),
         };
         let path = self.paths.entry(to).or_insert_with(|| Path { used: now, width: guess() });
         path.used = now;
@@ -242,8 +242,8 @@ impl Paths {
 
     fn hear_lacked(&mut self, now: Instant, name: Name) {
         let found = self.paths.iter_mut().find_map(|(&to, Path { width, .. })| {
-            let Width::Wide(Watch { asked, .. }) = width else { return None };
-            asked.iter_mut().flatten().find(|(it, is_lacked)| it.name == name && !is_lacked)?.1 = true;
+            let Width::Wide(watch) = width else { return None };
+            watch.asked.iter_mut().flatten().find(|(it, is_lacked)| it.name == name && !is_lacked)?.1 = true;
             Some((to, width))
         });
         let Some((to, width)) = found else { return };
@@ -261,7 +261,7 @@ impl Paths {
     fn hear_passed(&mut self, origin: SocketAddr, name: Name) {
         let is_it = |path: &&mut Path| matches!(path.width, Width::Narrow(probe, _) if probe.name == name);
         if let Some(path) = self.paths.values_mut().find(is_it) {
-            path.width = Width::Wide(Watch::default());
+            path.width = Width::Wide(Box::default());
             self.cutters.retain(|&it| it != name_of(origin));
         }
     }
