@@ -197,7 +197,7 @@ impl Computation {
 
     /// The parent's go on as they are. Without those, its own view gives the lanes above too, but lacks the rest of their gateways.
     fn proofs(&self, own: &View, above: Option<&Frame>) -> SmallVec<[Proof; 1]> {
-        let mut proofs = above.map(|frame| frame.proofs.clone()).unwrap_or_default();
+        let mut proofs = SmallVec::from_iter(above.iter().flat_map(|frame| &frame.proofs).cloned());
         if let Some(proof) = &own.proof {
             let in_lane = |lane: usize| Proof { lane: lane as Lane, digest: None, ..proof.clone() };
             proofs.extend(self.lanes_up().filter(|_| above.is_none()).map(in_lane));
@@ -245,7 +245,7 @@ impl Computation {
             held_ms: basis.held_ms,
             news: basis.news,
             moves: basis.moves,
-            proofs: basis.proofs.clone(),
+            proofs: basis.proofs[..].into(),
             ..basis.coverage.frame(basis.id, basis.oldest)
         }
     }

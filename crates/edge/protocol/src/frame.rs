@@ -65,7 +65,7 @@ pub struct Frame {
     /// When a gateway made it. `None` if that has only just started, and in a host's.
     pub made: Option<Stamps>,
     /// Going up from a host, that of its table. Going down, one for each lane that has readings.
-    pub proofs: SmallVec<[Proof; 1]>,
+    pub proofs: Box<[Proof]>,
     /// Going up, the sum of the hops from the sender to its farthest gateway.
     pub descent_ms: u16,
     /// Going up, by lane: what has happened to the readings that the receiver needs. Going down, the same counts as
@@ -122,7 +122,7 @@ impl Frame {
             news: 0,
             moves: 0,
             made: None,
-            proofs: SmallVec::new(),
+            proofs: Box::default(),
             descent_ms: 0,
             stirs: SmallVec::new(),
             answers: SmallVec::new(),

@@ -161,7 +161,7 @@ mod tests {
         let [oldest, came] = [oldest_ms, came_ms].map(|millis| Instant(0) + Duration::from_millis(millis));
         let mut frame = Frame { missing: 2, lacks: 1, ..Frame::empty(1, oldest) };
         let remote = Remote { controller: NodeId(rank as u64), boot: 1, number: 1 };
-        frame.proofs.push(Proof { digest: None, ..Proof::of_a_gateway(remote, None) });
+        frame.proofs = [Proof { digest: None, ..Proof::of_a_gateway(remote, None) }].into();
         change(&mut frame);
         Heard { host: NodeId(rank as u64), rank, boot: 1, frame: Arc::new(frame), came }
     }

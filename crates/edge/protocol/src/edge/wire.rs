@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{Rows, TreeName};
+use poletop_plan::{Rows, Snug, TreeName};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
@@ -140,11 +140,11 @@ fn write_proofs(proofs: &[Proof]) -> Bytes {
     bytes
 }
 
-fn read_proofs(mut bytes: &[u8]) -> Option<SmallVec<[Proof; 1]>> {
-    let mut proofs = SmallVec::new();
+fn read_proofs(mut bytes: &[u8]) -> Option<Box<[Proof]>> {
+    let mut proofs = Vec::new();
     while !bytes.is_empty() {
         let mut reader = Reader::new(bytes)?;
-        proofs.push(Proof {
+        proofs.push_snug(Proof {
             at: reader.always()?,
             lane: reader.field()?,
             made: reader.option()?,
@@ -154,7 +154,7 @@ fn read_proofs(mut bytes: &[u8]) -> Option<SmallVec<[Proof; 1]>> {
         });
         bytes = reader.bytes;
     }
-    Some(proofs)
+    Some(proofs.into())
 }
 
 fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mut Bytes) {
@@ -394,7 +394,7 @@ mod tests {
             news: 8,
             moves: 700,
             made: made(19_000_000),
-            proofs: smallvec![
+            proofs: Box::new([
                 Proof {
                     lane: 2,
                     at: at(17, 18),
@@ -404,7 +404,7 @@ mod tests {
                     made: made(22_000_000),
                 },
                 Proof { lane: 0, at: at(24, 25), passed: smallvec![], is_behind: false, digest: None, made: None },
-            ],
+            ]),
             descent_ms: 10,
             stirs: smallvec![Stir::default(); 2],
             answers: smallvec![11],

@@ -304,7 +304,7 @@ fn a_standbys_answer_that_is_only_fuller_waits_a_moment_at_a_gateway_and_at_a_pa
     let waits = |change: fn(&mut Frame)| {
         let mut rig = Rig::new();
         let mut own = rig.child.answer().unwrap().clone();
-        let (now, proofs) = (rig.wire.now, smallvec![own.proof()]);
+        let (now, proofs) = (rig.wire.now, [own.proof()].into());
         own.frame = Arc::new(Frame { missing: 1, proofs, ..Frame::clone(&own.frame) });
         rig.child.take(own.clone());
         let mut frame = Frame { missing: 0, ..Frame::clone(&own.frame) };
