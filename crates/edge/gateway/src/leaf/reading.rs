@@ -7,6 +7,7 @@ use std::time::Duration;
 use poletop_plan::{Band, Duty, Input, Lane, Rows};
 use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::{encode_readings, split_readings};
+use poletop_protocol::message::encode;
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
@@ -33,7 +34,8 @@ pub struct Reader {
     /// Where each reading of the last frame came from.
     taken: Vec<Option<Reading>>,
     /// The choices and answers of the last few seconds, for `why`, each with its number and its time. No host has their readings.
-    steps: VecDeque<(u64, Instant, GatewayStep)>,
+    /// Few are ever asked for, so each is an encoded [`GatewayStep`].
+    steps: VecDeque<(u64, Instant, Box<[u8]>)>,
     /// The editions of the sensors and of the states when it was made.
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
@@ -107,11 +109,8 @@ impl Reader {
         let may_differ = self.shelf_lives.iter().any(|&life| life != ShelfLife::default());
         let ages = self.taken.iter().filter(|_| may_differ).map(|it| it.as_ref().map_or(0, |it| age_ms(it.taken)));
         let (ages_ms, readings) = (ages.collect(), frame.rows.clone());
-        self.steps.push_back((
-            number,
-            out.now,
-            GatewayStep { parent, age_ms: age_ms(frame.oldest), ages_ms, readings },
-        ));
+        let step = GatewayStep { parent, age_ms: age_ms(frame.oldest), ages_ms, readings };
+        self.steps.push_back((number, out.now, encode(&step)[..].into()));
     }
 
     /// The last frame's readings have gone up.
@@ -122,7 +121,7 @@ impl Reader {
     }
 
     pub fn recall(&self, number: u64) -> Option<GatewayStep> {
-        self.steps.iter().find(|it| it.0 == number).map(|(.., step)| step.clone())
+        self.steps.iter().find(|it| it.0 == number).and_then(|(.., step)| postcard::from_bytes(step).ok())
     }
 
     /// A frame of the newest readings, with counts of what has happened since the last one, whose words have these `bands`.
