@@ -335,10 +335,12 @@ fn packed(plain: &[u8]) -> Vec<u8> {
 }
 
 fn decode(bytes: &[u8]) -> Option<Assignment> {
-    let assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
+    let mut assignment: Assignment = match bytes.strip_prefix(&FORMAT) {
         Some(bytes) => postcard::from_bytes(bytes).ok()?,
         None => earlier::assignment::read(bytes)?,
     };
+    let mut names = crate::sharing::Names::default();
+    assignment.duties.iter_mut().for_each(|duty| names.share(&mut duty.inputs, &mut duty.outputs));
     assignment.duties.iter().all(|duty| duty.revision <= assignment.revision).then_some(assignment)
 }
 

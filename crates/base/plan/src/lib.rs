@@ -29,6 +29,7 @@ mod revocations;
 mod rows;
 pub mod schedule;
 mod shape;
+mod sharing;
 mod slice;
 mod timing;
 pub mod vocabulary;

@@ -154,7 +154,9 @@ impl SealedSlice {
     /// Decodes the slice, if there is memory for that, for its assignments and to run any of its parts. The caller has
     /// checked the seal. No part may be newer than its slice.
     pub fn open_within(&self, memory: Memory) -> Result<Slice, Unread> {
-        let slice: Slice = memory.decode(&memory.inflate(&self.body, LARGEST_SLICE)?)?;
+        let mut slice: Slice = memory.decode(&memory.inflate(&self.body, LARGEST_SLICE)?)?;
+        let (mut names, parts) = (crate::sharing::Names::default(), slice.parts.iter_mut().filter_map(Arc::get_mut));
+        parts.flat_map(|part| &mut part.gateways).for_each(|leaf| names.share(&mut leaf.inputs, &mut leaf.outputs));
         let is_sensible = slice.label == self.label
             && slice.parts.iter().all(|part| part.revision <= self.label.revision)
             && slice.neighbours.values().chain([&slice.label.hosts]).all(|hosts| hosts.len() <= MOST_HOSTS);
