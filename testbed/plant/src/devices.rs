@@ -29,7 +29,7 @@ pub struct Device {
     /// It has a new reading at the poll that follows this time, and after each `measure_every` from then on.
     pub measures_from: Time,
     pub wave: Option<Box<Wave>>,
-    pub sensors: SmallVec<[Sensor; 2]>,
+    pub sensors: SmallVec<[Sensor; 1]>,
     pub writes: Writes,
 }
 

@@ -261,6 +261,8 @@ impl Found {
             scenario.later_readings().chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
         let mut inputs =
             Input::all(std::mem::take(&mut self.declared), &self.kinds, &playbacks, scenario.readings_only);
+        // Nearly half of all samples would be of a meter that is there for `probe.rules`.
+        inputs.retain(|input| input.key.is_some() || !input.measures(Meter::Stamp) || !scenario.is_large());
         for files in playbacks {
             inputs.iter_mut().try_for_each(|input| input.play(files))?;
         }

@@ -174,6 +174,12 @@ impl Scenario {
         })
     }
 
+    /// Whether its grid is larger than any that a test plays. Such a run is spared work that only keeps tests' seeds playing as they did.
+    pub fn is_large(&self) -> bool {
+        let rows = |table| self.grid.sheets.get(table).map_or(0, |sheet| sheet.row_count());
+        rows("controller") > 1_000 || rows("inverter") > 38_000
+    }
+
     /// Second 0 comes after this long, even if some devices are not yet under control.
     pub fn start_limit(&self) -> Duration {
         START_LIMIT + self.start_over.unwrap_or_default()
