@@ -246,8 +246,13 @@ impl FieldGateway {
 
     /// The calendar reads this second.
     pub fn note_rows(&mut self, now: Time, second: i64) {
-        if let Some(Process { gateway, started, sampled, backlog: None, .. }) = self.process.as_deref_mut() {
-            note_rows(&mut self.obedience.rows, (now, second), (*started, std::mem::replace(sampled, now)), gateway);
+        let Some(Process { gateway, started, sampled, followed, backlog: None, .. }) = self.process.as_deref_mut()
+        else {
+            return;
+        };
+        let last_turn = std::mem::replace(sampled, now);
+        if !followed.is_empty() {
+            note_rows(&mut self.obedience.rows, (now, second), (*started, last_turn), gateway);
         }
     }
 

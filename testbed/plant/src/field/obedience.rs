@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use poletop_gateway::{Gateway, Source};
-use poletop_plan::Input;
+use poletop_plan::{Input, PlanName};
 use poletop_record::{Obedience, RowSpell, RowTurn, ScheduledRows, Time, Watch};
+use smallvec::SmallVec;
 
 /// Between two turns of a gateway that was not paused meanwhile.
 const LONGEST_GAP: Duration = Duration::from_millis(300);
@@ -20,17 +21,33 @@ pub fn note_confirmations(obedience: &mut Obedience, now: Time, gateway: &Gatewa
 
 /// The schedules that can bound what one start of a gateway writes.
 #[derive(Default)]
-pub struct Followed(Vec<Input>);
+pub struct Followed {
+    schedules: Vec<Input>,
+    /// The plans of the last assignment that had none, so that its inputs are gone through only once.
+    unscheduled: SmallVec<[PlanName; 2]>,
+}
 
 impl Followed {
+    pub fn is_empty(&self) -> bool {
+        self.schedules.is_empty()
+    }
+
     /// Call it whenever the gateway has run.
     pub fn note_turns(&mut self, turns: &mut Vec<RowTurn>, now: Time, started: Time, gateway: &Gateway) {
         let Some(assignment) = gateway.assignment() else { return };
+        let plans = assignment.duties.iter().map(|duty| duty.plan);
+        if self.is_empty()
+            && plans.clone().eq(self.unscheduled.iter().copied())
+            && gateway.bounding_states().next().is_none()
+        {
+            return;
+        }
         let assigned = assignment.duties.iter().flat_map(|duty| duty.inputs.iter()).filter(|input| input.is_scheduled);
         let is_same = |one: &Input, other: &Input| (&one.name, &one.device) == (&other.name, &other.device);
-        let mut left = std::mem::replace(&mut self.0, assigned.cloned().collect());
-        left.retain(|old| !self.0.iter().any(|input| is_same(input, old)));
-        let schedules = self.0.iter().chain(&left).map(|input| (input, gateway.read_own(input)));
+        let mut left = std::mem::replace(&mut self.schedules, assigned.cloned().collect());
+        self.unscheduled = plans.filter(|_| self.is_empty()).collect();
+        left.retain(|old| !self.schedules.iter().any(|input| is_same(input, old)));
+        let schedules = self.schedules.iter().chain(&left).map(|input| (input, gateway.read_own(input)));
         let mut states = Vec::from_iter(gateway.bounding_states().map(|(input, row)| (input, row.clone())));
         states.sort_by_key(|(input, _)| (&input.name, &input.device));
         states.dedup_by(|older, newer| is_same(older.0, newer.0));
@@ -48,7 +65,7 @@ impl Followed {
         // A device that has left the assignment is still owed its fail-safe, under the row of that moment.
         let is_leased =
             |input: &Input| gateway.in_force().any(|it| it.device == input.device && it.source == Source::Rule);
-        self.0.extend(left.into_iter().filter(is_leased));
+        self.schedules.extend(left.into_iter().filter(is_leased));
     }
 }
 
