@@ -14,7 +14,7 @@ use rustc_hash::FxHasher;
 use crate::Options;
 use crate::agenda::{Agenda, Event};
 use crate::board::{Board, Incarnation, Input};
-use crate::compiling::Jobs;
+use crate::compiling::Begun;
 use crate::directory::Directory;
 use crate::gateways::Address;
 use crate::machine::Machine;
@@ -42,7 +42,7 @@ pub struct Surroundings {
     pub machine: Machine,
     /// `None` after the end, while the keepers are asked for their history.
     pub plant: Option<Plant>,
-    pub jobs: Jobs,
+    pub jobs: Vec<Begun>,
     /// From keepers, for the operator.
     pub replies: Vec<(Ticket, Reply)>,
     /// What keepers have trimmed from their history. One copy stands for all of their archives.

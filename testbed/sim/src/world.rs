@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use crate::Options;
 use crate::agenda::{Agenda, Event};
 use crate::board::Board;
-use crate::compiling::{Compiler, Jobs};
+use crate::compiling::Compiler;
 use crate::directory::{Areas, Directory, Place};
 use crate::machine::Machine;
 use crate::region::{Region, Surroundings};
@@ -43,6 +43,7 @@ impl World {
             "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
         );
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
+        let compiler = Compiler::new(scenario, plants.iter().map(|plant| plant.gateways().len()).sum());
         let directory = Arc::new(Directory::new(members, &plants));
         let rows = |&[one, other]: &[_; 2]| Some([directory.row_of(one)?, directory.row_of(other)?]);
         let dead_links = Vec::from_iter(options.dead_links.iter().filter_map(rows));
@@ -59,7 +60,7 @@ impl World {
                 machine: Machine::new(options.datagrams_per_s, options.unlimited_for.into()),
                 random,
                 plant: Some(plant),
-                jobs: Jobs::new(scenario),
+                jobs: Vec::new(),
                 replies: Vec::new(),
                 archive: Vec::new(),
                 options,
@@ -70,7 +71,7 @@ impl World {
             Region::new(boards, around)
         };
         let regions = plants.into_par_iter().zip(randoms).enumerate().map(region).collect();
-        Ok(World { regions, directory, compiler: Compiler::default() })
+        Ok(World { regions, directory, compiler })
     }
 
     pub fn now(&self) -> Time {
@@ -80,7 +81,7 @@ impl World {
     /// Goes on in time, though not past `limit`. One region alone stops at each moment at which anything happens.
     pub fn step(&mut self, limit: Time) {
         let limit = limit.min(self.now() + WINDOW);
-        self.regions.iter_mut().for_each(|region| self.compiler.finish(&mut region.around.jobs));
+        self.regions.iter_mut().for_each(|region| self.compiler.finish(&mut region.around));
         if let [alone] = &mut self.regions[..] {
             return alone.step(limit);
         }

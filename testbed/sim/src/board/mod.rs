@@ -23,7 +23,6 @@ use process::Process;
 use processor::Processor;
 
 use crate::agenda::Event;
-use crate::compiling::Outcome;
 use crate::directory::Areas;
 use crate::gateways::signer;
 use crate::region::Surroundings;
@@ -46,7 +45,7 @@ pub enum Input {
 pub enum KeeperInput {
     Message(NodeId, Vec<u8>),
     Synced,
-    Compiled(Outcome),
+    Compiled(poletop_keeper::Compiled),
     Done(poletop_keeper::Done),
     Submit(Ticket, Box<Request>),
     Read(Ticket),

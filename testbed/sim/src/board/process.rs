@@ -15,6 +15,7 @@ use super::keeper_thread::KeeperThread;
 use super::processor::{CELL, DATAGRAM, Processor, TURN};
 use super::{Board, Input, KeeperInput};
 use crate::agenda::Event;
+use crate::compiling::Begun;
 use crate::gateways::Address;
 use crate::operator::Reply;
 use crate::region::Surroundings;
@@ -233,8 +234,8 @@ impl Board {
             }
             KeeperAction::Archive(records) => around.archive.extend(records),
             KeeperAction::Compile(job) => {
-                let (takes, outcome) = around.jobs.begin(job, &mut around.random);
-                self.tell_keeper(takes, KeeperInput::Compiled(outcome), around);
+                let begun = Begun::new(job, self.me, around);
+                around.jobs.push(begun);
             }
             KeeperAction::Cover(job) => self.tell_keeper(COVERING, KeeperInput::Covered(job.run()), around),
             KeeperAction::Chore(chore) => {
@@ -260,7 +261,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
     match input {
         KeeperInput::Message(from, bytes) => keeper.handle_message(from, bytes),
         KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
-        KeeperInput::Compiled(outcome) => keeper.handle_compiled(outcome.get().expect("a job outlasts a step").clone()),
+        KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
         KeeperInput::Done(done) => keeper.handle_done(done),
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, *request),
         KeeperInput::Found(found) => keeper.handle_found(found),

@@ -87,6 +87,11 @@ pub struct Planner {
 }
 
 impl Planner {
+    /// How many gateways the last plan's new slices have. A simulation charges for a job by that.
+    pub fn gateways_planned(&self) -> usize {
+        self.sealer.gateways_sealed
+    }
+
     /// For tests, as if of another build.
     pub fn with_fan_in(fan_in: usize) -> Planner {
         Planner { compiler: poletop_compiler::Planner::with_fan_in(fan_in), ..Planner::default() }

@@ -19,6 +19,8 @@ pub type Sealed = OrdMap<SiteId, SealedSlice>;
 pub struct Sealer {
     entries: OrdMap<SiteId, SliceEntry>,
     sealed: Sealed,
+    /// Those of its slices that were new.
+    pub gateways_sealed: usize,
 }
 
 impl Sealer {
@@ -42,10 +44,10 @@ impl Sealer {
         };
         let new: Vec<_> = sites.into_par_iter().filter_map(renew).collect();
         let oversized = new.iter().find(|(_, sealed)| !sealed.can_be_delivered()).map(|it| too_large(it.0, &it.1));
-        let mut sealed = earlier.clone();
+        let (mut sealed, gateways_sealed) = (earlier.clone(), new.iter().map(|(_, it)| it.gateways.len()).sum());
         sealed.extend(new.into_iter().map(|(_, new)| (new.label.site, new)));
         gone.iter().for_each(|site| drop(sealed.remove(site)));
-        *self = Sealer { entries, sealed: sealed.clone() };
+        *self = Sealer { entries, sealed: sealed.clone(), gateways_sealed };
         (sealed, oversized)
     }
 }
