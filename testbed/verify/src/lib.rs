@@ -53,7 +53,7 @@ pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     };
     let mut tallies = match sample::parts(record) {
         None => check(record),
-        Some([traced, rest]) => check(&traced).merged(check(&rest)),
+        Some(parts) => parts.into_par_iter().map(|part| check(&part)).reduce(Tallies::default, Tallies::merged),
     };
     lost_save::check(record, &mut tallies.lost_save);
     checks::overrides::check(record, &overrides, &mut tallies.overrides);

@@ -10,6 +10,7 @@ use poletop_language::{Gateways, Grid, Model, Number, Program, Role};
 use poletop_plan::Revision;
 use poletop_record::{Answer, FaultKind, Operation, OverrideRequest, Record, Saved, Time, Write};
 use poletop_scenario::{Override, Overriding, cells};
+use rayon::prelude::*;
 
 use crate::checks::convergence::{Unrest, saved_as};
 use crate::history::History;
@@ -229,9 +230,10 @@ fn members_by_deploy(record: &Record, sent: Time, terms: &Override) -> BTreeMap<
     let first = earlier.filter_map(|it| saved_as(record, it)).max();
     let revisions = deploys.filter_map(|it| saved_as(record, it)).filter(|&it| terms.is_a_stop() || Some(it) >= first);
     let (mut all, mut last) = (BTreeMap::new(), Members::default());
-    for (revision, saved) in revisions.sorted().filter_map(|it| Some((it, record.revisions.get(&it)?))) {
-        last = members(saved, terms)
-            .unwrap_or_else(|| if terms.is_a_stop() { last.still_in(saved) } else { Members::default() });
+    let revisions = Vec::from_iter(revisions.sorted().filter_map(|it| Some((it, record.revisions.get(&it)?))));
+    let each: Vec<_> = revisions.par_iter().map(|(_, saved)| members(saved, terms)).collect();
+    for ((revision, saved), members) in revisions.into_iter().zip(each) {
+        last = members.unwrap_or_else(|| if terms.is_a_stop() { last.still_in(saved) } else { Members::default() });
         all.extend((Some(revision) >= first).then(|| (revision, last.gateways.clone())));
     }
     all

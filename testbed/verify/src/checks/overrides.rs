@@ -6,6 +6,7 @@
 
 use itertools::Itertools;
 use poletop_record::{Answer, Record, Time, Write};
+use rayon::prelude::*;
 
 use crate::history::History;
 use crate::overrides::{Imposed, Overrides};
@@ -16,7 +17,7 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
     check_confirmations(record, overrides, tally);
     let reach = Reach::new(record);
     for imposed in &overrides.imposed {
-        for device in imposed.devices().unique() {
+        let judge = |mut tally: Tally, device: &String| {
             let history = History::of(record, &imposed.terms.output, device);
             let (bounds, spans) = (overrides.of(&history), binding_spans(record, &reach, imposed, device));
             let is_beyond = |write: &Write, from: Time| {
@@ -39,7 +40,11 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
                     }
                 }
             }
-        }
+            tally
+        };
+        let devices = Vec::from_iter(imposed.devices().unique());
+        let parts: Vec<Tally> = devices.into_par_iter().fold(Tally::default, judge).collect();
+        parts.into_iter().for_each(|part| tally.add(part));
     }
 }
 
