@@ -39,6 +39,8 @@ pub struct Options {
     pub complain: Option<fn(&str)>,
     /// Only one area in this many keeps traces, so that the record of a large grid fits in memory.
     pub trace_every: Option<std::num::NonZeroUsize>,
+    /// Whether gateways are switched on only once the first programs are saved.
+    pub gateways_last: bool,
     /// Is told how things stand, once in each simulated second.
     pub watch: Option<fn(Progress)>,
 }

@@ -29,7 +29,8 @@ pub struct Story<'a> {
     /// What is in force, as far as the operator has been told.
     replay: Replay,
     record: Record,
-    watch: Option<fn(Progress)>,
+    areas: Arc<Areas>,
+    options: Options,
 }
 
 impl Story<'_> {
@@ -54,7 +55,8 @@ impl Story<'_> {
             operator: Operator::new(keepers, options.complain),
             replay: Replay::default(),
             record,
-            watch: options.watch,
+            areas,
+            options,
         })
     }
 
@@ -77,10 +79,13 @@ impl Story<'_> {
         let patience = if is_large { LARGE_DEPLOY_PATIENCE } else { PATIENCE };
         self.operator.send(Time(0), deploys.next().expect("a scenario has a program"), patience);
         for deploy in deploys {
-            while !self.operator.is_idle() {
-                self.step(Time(u64::MAX));
-            }
+            self.wait_for_answers();
             self.operator.send(self.world.now(), deploy, patience);
+        }
+        if self.options.gateways_last {
+            self.wait_for_answers();
+            let configure = || crate::gateways::configure(self.areas.clone(), self.scenario.trace);
+            self.world.for_each_plant(|plant| plant.start_gateways(configure()));
         }
         let mut controlled = None;
         loop {
@@ -98,6 +103,12 @@ impl Story<'_> {
         self.world.for_each_plant(|plant| plant.begin(zero));
         self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
         Ok(())
+    }
+
+    fn wait_for_answers(&mut self) {
+        while !self.operator.is_idle() {
+            self.step(Time(u64::MAX));
+        }
     }
 
     fn run_until_controlled(&mut self, limit: Time) -> anyhow::Result<()> {
@@ -138,7 +149,9 @@ impl Story<'_> {
     fn step(&mut self, limit: Time) {
         let before = self.world.now();
         self.world.step(limit);
-        if let Some(watch) = self.watch.filter(|_| before.seconds().floor() < self.world.now().seconds().floor()) {
+        if let Some(watch) =
+            self.options.watch.filter(|_| before.seconds().floor() < self.world.now().seconds().floor())
+        {
             watch(self.progress());
         }
         for saved in self.operator.advance(&mut self.world) {
@@ -251,9 +264,7 @@ impl Story<'_> {
             }
         }
         self.operator.ask_for_history(self.world.now());
-        while !self.operator.is_idle() {
-            self.step(Time(u64::MAX));
-        }
+        self.wait_for_answers();
         self.record.run.history = self.operator.history.take();
         self.record.operator = std::mem::take(&mut self.operator.operations);
         self.record.replay(&self.operator.requests);

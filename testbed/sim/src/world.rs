@@ -50,7 +50,9 @@ impl World {
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
         let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
-            plant.start_gateways(crate::gateways::configure(areas.clone(), scenario.trace));
+            if !options.gateways_last {
+                plant.start_gateways(crate::gateways::configure(areas.clone(), scenario.trace));
+            }
             let board = |row| Board::new((row, &members.0[row].area), &areas, scenario, &mut random);
             let boards = directory.rows_in(index).map(board).collect();
             let network = Network::new(members, scenario.links, random.u64(..));

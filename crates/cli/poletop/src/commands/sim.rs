@@ -38,6 +38,11 @@ pub struct Sim {
     /// Keep the traces of only one area in N. The others get the checks that need none
     #[arg(long, value_name = "N")]
     trace_every: Option<std::num::NonZeroUsize>,
+    // Off by default, since gateways then wait for no keeper, and the start says little. It spares a million inverters half of
+    // what their start costs to simulate, so give it when only what follows is measured. See journal/a-million-simulated.md.
+    /// Switch the gateways on only once the first programs are saved
+    #[arg(long)]
+    gateways_last: bool,
     /// Print how things stand after each simulated second
     #[arg(long)]
     progress: bool,
@@ -61,6 +66,7 @@ impl Sim {
             regions: self.regions,
             keepers_work_for_free: self.free_keepers,
             complain,
+            gateways_last: self.gateways_last,
             trace_every: self.trace_every,
             watch: self.progress.then_some(show),
             ..Options::default()
