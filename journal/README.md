@@ -181,6 +181,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [The simulator](simulator.md) | Yes |
 | [The simulator at scale](simulator-at-scale.md) | Yes |
 | [The simulator's cost, with twins](simulator-with-twins.md) | Yes |
+| [A million, simulated](a-million-simulated.md) | Yes |
 | [Random programs that exercise something](random-programs.md) | Yes |
 | [The fault search, and what it found](fault-search.md) | Yes |
 | [Searching the new core](searching-the-new-core.md) | A record |

@@ -16,6 +16,8 @@ NO_CAP_KW = 100_000_000
 STEP_S, PERIOD_S = 2.0, 30.0
 # The cap's lease, and a little more, so that its readings too have been still for long enough.
 FREEZE_S = 36.0
+# The same, for the feeders' program alone.
+SHORT_FREEZE_S = 13.0
 # For faults of whole machines, which come from outside.
 MACHINE_FAULTS_S = 60.0
 
@@ -37,14 +39,14 @@ def add_changes(scenario: Scenario, at: float) -> None:
     scenario.add(at + 25, "lift", name="stop")
 
 
-def cellular_day(scenario: Scenario) -> None:
+def cellular_day(scenario: Scenario, period_s: float = PERIOD_S) -> None:
     """As `ordinary-day`, with episodes that leave time for the pace."""
     scenario.put_in_the_field(CELLULAR)
     by_size = sorted(scenario.grid.feeders, key=lambda feeder: len(feeder.inverters))
     curtailing = by_size[scenario.random.randrange(4) :: 4]
     second_round.curtail_under_cloud(scenario, curtailing)
     taken = {feeder.id for feeder in curtailing}
-    add_episodes(scenario, PERIOD_S, STEP_S, feeders=[it for it in by_size if it.id not in taken])
+    add_episodes(scenario, period_s, STEP_S, feeders=[it for it in by_size if it.id not in taken])
     third_round.spoil_the_radios(scenario)
 
 
@@ -54,6 +56,19 @@ def million_day(scenario: Scenario) -> None:
     cap_beside(scenario, LONG_LEASE)
     cellular_day(scenario)
     add_changes(scenario, 5.0)
+    scenario.freeze_s = SHORT_FREEZE_S
+
+
+@listed
+def million_glimpse(scenario: Scenario) -> None:
+    """Twenty seconds of that day, for 25,000 simulated controllers. The stop comes while the new program is being compiled."""
+    scenario.seconds, scenario.freeze_s = 20.0, SHORT_FREEZE_S
+    cap_beside(scenario, LONG_LEASE)
+    cellular_day(scenario, PERIOD_S / 2)
+    catalogue.put_a_ceiling(scenario, 0.5)
+    scenario.add(2.0, "deploy", program=scenario.edition(1))
+    scenario.add(3.0, "stop")
+    scenario.add(8.0, "lift", name="stop")
 
 
 @listed
