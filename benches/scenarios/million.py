@@ -65,7 +65,9 @@ def million_glimpse(scenario: Scenario) -> None:
     scenario.seconds, scenario.freeze_s = 20.0, SHORT_FREEZE_S
     cap_beside(scenario, LONG_LEASE)
     cellular_day(scenario, PERIOD_S / 2)
-    catalogue.put_a_ceiling(scenario, 0.5)
+    # The first area keeps traces, however few do.
+    feeder = scenario.grid.feeders_in([min(scenario.grid.areas)])[0]
+    scenario.add(0.5, "put", relation="ceiling", row={"feeder": feeder.id, "pu": 1.0495})
     scenario.add(2.0, "deploy", program=scenario.edition(1))
     scenario.add(3.0, "stop")
     scenario.add(8.0, "lift", name="stop")
