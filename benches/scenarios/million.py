@@ -74,6 +74,13 @@ def million_glimpse(scenario: Scenario) -> None:
 
 
 @listed
+def million_glimpse_uncapped(scenario: Scenario) -> None:
+    """The same, with no cap beside it, in half the memory."""
+    million_glimpse(scenario)
+    scenario.beside, scenario.grid_folder = [], scenario.grid.folder
+
+
+@listed
 def million_day_2s(scenario: Scenario) -> None:
     """The same, at the lease of 2 s and with no pace."""
     cap_beside(scenario, "")
