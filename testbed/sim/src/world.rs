@@ -10,14 +10,13 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 use poletop_plant::{Outage, Plant};
 use poletop_record::Time;
-use poletop_scenario::{Fault, Happening, Network, Scenario};
-use poletop_setup::Membership;
+use poletop_scenario::{Fault, Happening, Network, Roster, Scenario};
 use rayon::prelude::*;
 
 use crate::Options;
 use crate::agenda::{Agenda, Event};
 use crate::board::Board;
-use crate::compiling::{Compiler, Jobs};
+use crate::compiling::Compiler;
 use crate::directory::{Areas, Directory, Place};
 use crate::machine::Machine;
 use crate::region::{Region, Surroundings};
@@ -38,31 +37,32 @@ pub struct World {
 
 impl World {
     /// With every board just switched on, and every disk empty.
-    pub fn new(scenario: &Scenario, membership: &Membership, options: Options) -> anyhow::Result<World> {
+    pub fn new(scenario: &Scenario, members: &Roster, areas: Arc<Areas>, options: Options) -> anyhow::Result<World> {
         anyhow::ensure!(
             scenario.opendss.is_none(),
             "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
         );
-        let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
-        let directory = Arc::new(Directory::new(&members, &plants));
-        let areas = Arc::new(Areas::of(membership));
+        let compiler = Compiler::new(scenario, plants.iter().map(|plant| plant.gateways().len()).sum());
+        let directory = Arc::new(Directory::new(members, &plants));
         let rows = |&[one, other]: &[_; 2]| Some([directory.row_of(one)?, directory.row_of(other)?]);
         let dead_links = Vec::from_iter(options.dead_links.iter().filter_map(rows));
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
         let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
-            plant.start_gateways(crate::gateways::configure(areas.clone(), scenario.trace));
-            let board = |row| Board::new(row, &areas, scenario, &mut random);
+            if !options.gateways_last {
+                plant.start_gateways(crate::gateways::configure(areas.clone(), scenario.trace));
+            }
+            let board = |row| Board::new((row, &members.0[row].area), &areas, scenario, &mut random);
             let boards = directory.rows_in(index).map(board).collect();
-            let network = Network::new(&members, scenario.links, random.u64(..));
+            let network = Network::new(members, scenario.links, random.u64(..));
             let around = Surroundings {
                 agenda: Agenda::default(),
                 transport: Transport::new(network, directory.clone(), index, dead_links.clone()),
                 machine: Machine::new(options.datagrams_per_s, options.unlimited_for.into()),
                 random,
                 plant: Some(plant),
-                jobs: Jobs::new(scenario),
+                jobs: Vec::new(),
                 replies: Vec::new(),
                 archive: Vec::new(),
                 options,
@@ -73,7 +73,7 @@ impl World {
             Region::new(boards, around)
         };
         let regions = plants.into_par_iter().zip(randoms).enumerate().map(region).collect();
-        Ok(World { regions, directory, compiler: Compiler::default() })
+        Ok(World { regions, directory, compiler })
     }
 
     pub fn now(&self) -> Time {
@@ -83,7 +83,7 @@ impl World {
     /// Goes on in time, though not past `limit`. One region alone stops at each moment at which anything happens.
     pub fn step(&mut self, limit: Time) {
         let limit = limit.min(self.now() + WINDOW);
-        self.regions.iter_mut().for_each(|region| self.compiler.finish(&mut region.around.jobs));
+        self.regions.iter_mut().for_each(|region| self.compiler.finish(&mut region.around));
         if let [alone] = &mut self.regions[..] {
             return alone.step(limit);
         }

@@ -10,7 +10,7 @@ use poletop_language::Number;
 use poletop_plan::evidence::Evidence;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, Sending};
-use poletop_plan::{DeviceName, NodeId, Output, Revision};
+use poletop_plan::{DeviceName, NodeId, Output, Revision, Snug};
 use poletop_record::{Obedience, PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
@@ -246,8 +246,13 @@ impl FieldGateway {
 
     /// The calendar reads this second.
     pub fn note_rows(&mut self, now: Time, second: i64) {
-        if let Some(Process { gateway, started, sampled, backlog: None, .. }) = self.process.as_deref_mut() {
-            note_rows(&mut self.obedience.rows, (now, second), (*started, std::mem::replace(sampled, now)), gateway);
+        let Some(Process { gateway, started, sampled, followed, backlog: None, .. }) = self.process.as_deref_mut()
+        else {
+            return;
+        };
+        let last_turn = std::mem::replace(sampled, now);
+        if !followed.is_empty() {
+            note_rows(&mut self.obedience.rows, (now, second), (*started, last_turn), gateway);
         }
     }
 
@@ -426,8 +431,7 @@ impl FieldGateway {
             Trace::Read { readings, .. } => readings.iter_mut().flatten().for_each(|it| convert(&mut it.taken)),
             Trace::Served { expires, .. } => {
                 convert(expires);
-                poletop_record::make_room(&mut traces.served_at, 1);
-                traces.served_at.push(now);
+                traces.served_at.push_snug(now);
             }
             Trace::Claimed { at, claim, .. } => {
                 *at = Instant(now.0 as i64);

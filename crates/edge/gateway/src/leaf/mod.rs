@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use plan::{Charge, Plan};
 use poletop_part::Received;
-use poletop_plan::{Assignment, Contact, Duty, Input, NodeId, Ranges, Revision};
+use poletop_plan::{Assignment, Contact, Duty, Input, NodeId, Ranges, Revision, Snug};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::{Child, Heard, Post, Role, Stranger};
 use poletop_protocol::leaf::Values;
@@ -103,7 +103,7 @@ impl Leaf {
             let mut sent = self.plans.iter().filter(|it| it.is_reading).map(|it| &it.charge.duty.inputs);
             plan.follows_the_same_rows =
                 sent.any(|sent| duty.inputs.iter().all(|input| !input.is_scheduled || sent.contains(input)));
-            self.plans.push(plan);
+            self.plans.push_snug(plan);
         }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use poletop_number::Number;
-use poletop_plan::{Assignment, Command, Duty, Output, OutputKind, ProgramName, Revision};
+use poletop_plan::{Assignment, Command, Duty, Output, OutputKind, ProgramName, Revision, Snug};
 use poletop_protocol::timing::PATIENCE;
 
 use super::{Basis, Offer, Outputs, Port};
@@ -158,7 +158,7 @@ impl Port {
             (self.basis.revision, self.scheduled) = Default::default();
             self.writer.backers.clear();
             let (program, standing) = (ProgramName::MAIN, Membership::Member);
-            self.claimants.push(Claimant {
+            self.claimants.push_snug(Claimant {
                 program,
                 port,
                 standing,
@@ -181,6 +181,7 @@ impl Port {
         let traced_until = gone.and_then(|it| it.traced_until).or(Some(Instant::NEVER));
         (port.writer.unmerged, port.writer.version) = (Some(Vec::new()), earlier.max(self.writer.version));
         let (Ok(place) | Err(place)) = found;
+        self.claimants.make_room(1);
         self.claimants.insert(
             place,
             Claimant {
