@@ -74,6 +74,7 @@ Mostly in `protocol`, `part` and `controller`.
 - [Two margins: a run of loss on one radio, and gateways that go dark together](margins-on-harsh-links-and-with-dark-gateways.md)
 - [Standbys served on after a pause that every host shared](standbys-served-on-after-a-shared-pause.md)
 - [A stale answer revived the dispute over a lost area](a-stale-answer-revived-a-dispute.md)
+- [Standbys withheld news from a gateway that had just asked for an echo](standbys-withheld-news-after-an-echo.md)
 - [A revoked gateway was waited for until its next beat](a-revoked-gateway-was-waited-for-until-its-next-beat.md)
 
 ## Links, clocks and traffic
