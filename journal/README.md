@@ -90,6 +90,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [A driver knows whom it is talking to](equipment-identity.md) | Yes |
 | [Columns and spaces that change a row's meaning](ignored-columns.md) | Yes |
 | [One manifest for each site](manifests.md) | Yes |
+| [Keepers that die amid saves of facts and schedules](keepers-die-amid-saves.md) | Yes |
 | [One edge for all plans](one-edge-for-all-plans.md) | Yes |
 | [Overrides](overrides.md) | Yes, but manifests have replaced lifts and the lists in permits |
 | [Schedules](schedules.md) | Yes, but rows now wait for their manifest |
@@ -187,6 +188,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Searching the new core](searching-the-new-core.md) | A record |
 | [The last searches](last-search.md) | A record |
 | [The long search](the-long-search.md) | A record |
+| [The search of the last round](the-search-of-the-last-round.md) | A record |
 | [Testing and model-checking the gateway and the edge](model-checks.md) | In part: see [twins](twins.md) |
 | [A model of site ownership and the device link](site-model.md) | No: see [model-checks](model-checks.md) |
 | [Planted bugs](planted-bugs.md) | A record |

@@ -17,7 +17,7 @@ This was played once, on `d7d2dd24`. In the first of its three power cuts, 115 i
 | 24.3 s | The outputs moved to revision 3, as its fail-safe. So did `export`, which reads nothing beyond its own device. |
 | 30.4 s | The keepers started, and control was back within a second. |
 
-The cause was not traced. A guess is that revision 3 came without a manifest of which the gateways had every part, so it counted as early, and nothing but a leader could supply one.
+It was [traced later](keepers-die-amid-saves.md). The guess is that revision 3 came without a manifest of which the gateways had every part, so it counted as early, and nothing but a leader could supply one.
 Without `--dispatch`, the same episode broke nothing within `seats` and `three`. There was no time to write and play a story.
 
 **Why nobody had seen it.** Since `4d03d4d5` the compiler has refused the program that `--dispatch` deploys, so each such run was void. `take min` would make the row bound the fail-safe,

@@ -222,3 +222,14 @@ Each of these was read by someone who did not write it.
 | Its operators have a folder of their own for the notes of their lifts. | Stricter. Runs share ids, so a lift could be refused for another run's note, and was then not judged. |
 | Its program has no `stop none` while 0.5.0 runs. | Yes. The schedule `upgraded` could not begin. |
 | The new schedule `overload` holds the readings still, and takes the traffic over three seconds, where it first took one with moving readings. | It was changed after two runs had failed it, for bursts 8 to 22 s after the recovery. Calm traffic is lower, so the limit and the room are tighter. |
+
+## Judges of several programs, after the last search
+
+[The search's entry](the-search-of-the-last-round.md#false-alarms) has each seed.
+
+| change | as strict? |
+| --- | --- |
+| A fail-safe that a start with no permit writes is no longer read as `main`'s alone. It must be the `take` of all the programs' fail-safes. | Stricter, since no such write was checked under several programs. `a_start_with_no_permit_may_end_mains_lease_only_by_the_tightest_failsafe` doctors it both ways. |
+| Each program's claims are judged under the overrides of the whole record. | Yes. Those are the overrides by which the merged write was already judged. It has no doctored record of its own. |
+| A program that has come back, or whose gateway has got the device back, counts as its fail-safe until it claims. | Yes. It had not counted at all, so the value that is asked for is never looser. It has no doctored record of its own. |
+| A silence excuses the lack of the devices that its gateway has in that lull, and not of all that it ever has. | Stricter. `a_silence_is_of_the_devices_that_its_gateway_has_then…` has a right value and a wrong one. |
