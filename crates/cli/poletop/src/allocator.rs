@@ -1,4 +1,4 @@
-//! The system's allocator for whatever runs in the field, and mimalloc for simulating, checking and keeping history.
+//! The system's allocator for whatever runs in the field, and mimalloc for simulating, checking, keeping history and serving IEEE 2030.5.
 //!
 //! A simulation waits mostly for memory, and mimalloc asks for huge pages, which halve each wait. A controller or a keeper
 //! must count its memory and hand it back, so it keeps the system's. See journal/simulator-at-scale.md.

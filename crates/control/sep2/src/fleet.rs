@@ -141,9 +141,9 @@ impl Fleet {
         self.controls(device).map(|controls| controls.is_withheld = false)
     }
 
-    /// When the device last read its controls.
-    pub fn last_poll(&self, device: Lfdi) -> Option<Time> {
-        self.devices.get(&device)?.controls.polled
+    /// When a device that has been put last read its controls.
+    pub fn last_poll(&self, device: Lfdi) -> Result<Option<Time>, Refused> {
+        self.devices.get(&device).map(|served| served.controls.polled).ok_or(Refused::NoDevice(device))
     }
 
     /// In order to change them.

@@ -171,6 +171,10 @@ async fn drive(mut daemon: AsyncFd<Daemon<Rooftops>>, signs: Arc<Signs>) {
             sleep(QUIET_LOOK).await;
             continue;
         }
+        // What clients have been thanked for goes to the disk.
+        if signs.is_stopping.load(Relaxed) {
+            driver.take_reports(gateway);
+        }
         let Some(due) = daemon.get_mut().poll() else { return };
         let (gateway, driver) = daemon.get_mut().parts();
         driver.finish_the_turn(gateway);

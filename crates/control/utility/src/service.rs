@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use poletop_edge::{Watchdog, gateway};
+use poletop_edge::{Watchdog, gateway, memory};
 use poletop_operator::Client;
 use poletop_sep2::tls::{Identity, Roots};
 use poletop_sep2::{Clock, Limits};
@@ -137,6 +137,7 @@ impl Service {
                 break Err(error);
             }
             follow_the_file(&file, &shared, &mut mistake);
+            memory::count_what_is_resident();
             if pool.have_all_turned() {
                 watchdog.note_turn();
             }
@@ -183,6 +184,15 @@ mod tests {
     use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
     use super::*;
+
+    #[test]
+    fn gateways_see_memory_that_no_allocator_has_counted() {
+        const BYTES: usize = 64 << 20;
+        let (seen, block) = (memory::measure(Some(100_000)), std::hint::black_box(vec![1_u8; BYTES]));
+        let before = seen.spare();
+        memory::count_what_is_resident();
+        assert!(seen.spare() + block.len() <= before);
+    }
 
     #[test]
     fn a_step_of_the_calendar_either_way_ends_the_server_and_a_leap_second_does_not() {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
-use poletop_edge::gateway::Waker;
 use poletop_sep2::{Clock, Enrolment, Lfdi, Report, Server, Unsaved, Utility};
 use tokio::sync::oneshot;
 
@@ -12,7 +11,7 @@ use crate::declared::Declared;
 use crate::directory::Directory;
 use crate::tenure::Tenure;
 
-/// For one gateway, which takes them each second at least. One that is kept quiet does not.
+/// For one gateway, which takes them each second. One that is kept quiet does not.
 const MOST_WAITING_REPORTS: usize = 20_000;
 
 pub struct Shared {
@@ -26,10 +25,8 @@ pub struct Shared {
     pub inboxes: Mutex<HashMap<Arc<str>, Arc<Inbox>>>,
 }
 
-pub struct Inbox {
-    pub reports: Mutex<Vec<(Lfdi, Report)>>,
-    pub waker: Arc<Waker>,
-}
+/// Nothing in it wakes its gateway, whose every turn walks all its devices. See journal/sep2-at-the-clients.md.
+pub type Inbox = Mutex<Vec<(Lfdi, Report)>>;
 
 pub type Request = (Enrolment, oneshot::Sender<Result<(), Unsaved>>);
 
@@ -81,15 +78,9 @@ impl Utility for Reception {
         let inbox =
             directory.by_lfdi.get(&device).and_then(|it| locked(&self.shared.inboxes).get(&it.gateway).cloned());
         let Some(inbox) = inbox else { return };
-        // A response changes no setpoint, and there are ten times as many of those.
-        let may_be_news = !matches!(report, Report::Response { .. });
-        let mut reports = locked(&inbox.reports);
+        let mut reports = locked(&inbox);
         if reports.len() < MOST_WAITING_REPORTS {
             reports.push((device, report));
-        }
-        drop(reports);
-        if may_be_news {
-            drop(inbox.waker.wake());
         }
     }
 }

@@ -56,10 +56,21 @@ pub fn measure(limit_mb: Option<u32>) -> Memory {
     Memory::new(limit, || IN_USE.load(Relaxed).max(0).cast_unsigned())
 }
 
+/// For a process whose allocator does not count: all that the kernel says it holds is taken to be in use.
+pub fn count_what_is_resident() {
+    if let Some(bytes) = size_in("/proc/self/status", "VmRSS:").and_then(|bytes| bytes.try_into().ok()) {
+        IN_USE.store(bytes, Relaxed);
+    }
+}
+
 /// In bytes.
 pub fn of_board() -> Option<u64> {
-    let text = fs::read_to_string("/proc/meminfo").ok()?;
-    let kb = text.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
+    size_in("/proc/meminfo", "MemTotal:")
+}
+
+fn size_in(file: &str, label: &str) -> Option<u64> {
+    let text = fs::read_to_string(file).ok()?;
+    let kb = text.lines().find_map(|line| line.strip_prefix(label)?.strip_suffix("kB"))?;
     Some(kb.trim().parse::<u64>().ok()? << 10)
 }
 

@@ -24,6 +24,7 @@ impl Sep2 {
             println!("{} is sound, and has {gateways}", self.config.display());
             return Ok(ExitCode::SUCCESS);
         }
+        crate::allocator::prefer_speed();
         let _flush_at_exit = self.flags.start_log();
         self.flags.stop_when_told(service.stopper())?;
         match service.run(|address| println!("Serving IEEE 2030.5 at https://{address}/dcap")) {

@@ -104,8 +104,9 @@ fn a_large_gateway_shows_every_input_that_is_declared_and_not_read_for_as_long_a
 #[test]
 fn a_server_that_is_started_again_goes_on_from_the_last_readings() {
     let (mut rig, home) = one_home(&[], 60, 300);
+    home.wait_for(5_000);
+    // Its gateway has most likely yet to take this.
     home.post(VOLTS, 253, unix_s());
-    home.wait_for(2_000);
     rig.signal("sep2", Signal::SIGTERM);
     rig.wait_for("sep2");
     let home = home.at(rig.serve("sep2").unwrap());

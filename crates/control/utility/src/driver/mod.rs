@@ -7,7 +7,7 @@ mod rooftop;
 mod telemetry;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_edge::gateway::{Driver, Waker};
@@ -32,6 +32,7 @@ pub struct Rooftops {
     shared: Arc<Shared>,
     name: Arc<str>,
     inbox: Arc<Inbox>,
+    waker: Arc<Waker>,
     canvass: Canvass,
     directory: Arc<Directory>,
     declared: Arc<Declared>,
@@ -110,7 +111,8 @@ impl Rooftops {
             shared,
             canvass: Canvass::new(name.clone()),
             name,
-            inbox: Arc::new(Inbox { reports: Mutex::default(), waker }),
+            inbox: Arc::default(),
+            waker,
             directory: Arc::default(),
             declared: Arc::default(),
             devices: BTreeMap::new(),
@@ -146,7 +148,19 @@ impl Rooftops {
                 self.devices.remove(&device);
             }
             gateway.handle_let_go(&device);
-            drop(self.inbox.waker.wake());
+            drop(self.waker.wake());
+        }
+    }
+
+    pub fn take_reports(&mut self, gateway: &mut Gateway) {
+        let reports = std::mem::take(&mut *locked(&self.inbox));
+        self.follow_the_directory(self.shared.directory(), gateway);
+        let moment = Moment::now(self.shared.server.clock());
+        for (device, report) in reports {
+            if let Some(rooftop) = self.directory.by_lfdi.get(&device).and_then(|it| self.devices.get_mut(&it.name)) {
+                rooftop.hear(report, moment);
+                rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
+            }
         }
     }
 
@@ -247,17 +261,9 @@ impl Rooftops {
 }
 
 impl Driver for Rooftops {
+    /// Its samples wait for the chores, so that a second's worth cost one frame and one save.
     fn hand_samples_to(&mut self, gateway: &mut Gateway) {
-        let reports = std::mem::take(&mut *locked(&self.inbox.reports));
         self.follow_the_directory(self.shared.directory(), gateway);
-        self.follow_the_assignment(gateway);
-        let moment = Moment::now(self.shared.server.clock());
-        for (device, report) in reports {
-            if let Some(rooftop) = self.directory.by_lfdi.get(&device).and_then(|it| self.devices.get_mut(&it.name)) {
-                rooftop.hear(report, moment);
-                rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
-            }
-        }
     }
 
     fn carry_out(&mut self, action: Action) {
@@ -276,8 +282,8 @@ impl Driver for Rooftops {
     }
 
     fn do_chores(&mut self, gateway: &mut Gateway) {
-        self.follow_the_directory(self.shared.directory(), gateway);
         self.follow_the_declarations(gateway);
+        self.take_reports(gateway);
         self.canvass.ask(&self.shared.tenure, gateway, !self.devices.is_empty(), now());
         self.renew_leases(gateway);
         let (moment, ahead_s) = (Moment::now(self.shared.server.clock()), locked(&self.shared.config).ahead_s);

@@ -150,9 +150,9 @@ impl Rooftop {
     }
 
     pub fn look_at(&mut self, fleet: &Fleet) {
-        let device = self.listed.as_ref().map(|it| it.lfdi()).filter(|&it| fleet.device(it).is_some());
-        self.registered = device.map(|_| self.registered.unwrap_or_else(poletop_edge::now));
-        self.polled = device.and_then(|device| fleet.last_poll(device));
+        let polled = self.listed.as_ref().and_then(|it| fleet.last_poll(it.lfdi()).ok());
+        self.registered = polled.map(|_| self.registered.unwrap_or_else(poletop_edge::now));
+        self.polled = polled.flatten();
     }
 
     /// Tells the gateway whatever has changed of what operators are shown.
