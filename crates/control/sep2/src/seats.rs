@@ -39,7 +39,7 @@ impl<T> Seats<T> {
         Seats { most, taken: 0, parties: HashMap::new(), ranks: BTreeSet::new() }
     }
 
-    /// Seats are numbered in order of arrival. The party's own oldest gives way if it would have more than its `share`.
+    /// Seats are numbered as they are taken. The party's own oldest gives way if it would have more than its `share`.
     pub(crate) fn take(&mut self, party: Party, seat: u64, held: T, share: usize) {
         if self.taken >= self.most
             && let Some(&(_, Reverse(oldest), greediest)) = self.ranks.last()

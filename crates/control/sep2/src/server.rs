@@ -1,6 +1,8 @@
 //! Connections and HTTP. Each connection is a task, and holds the fleet's one lock only while an answer is worked out.
 
 use std::convert::Infallible;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
@@ -109,12 +111,12 @@ impl Server {
         let server = self.clone();
         let tls = tls::config(identity, move |client| server.fleet().clients.contains_key(&client)).into();
         let seats = Mutex::new(Seats::new(limits.connections));
-        let port = Arc::new(Port { server: self, tls, patience: limits.patience, seats, utility });
-        let (mut tasks, mut seat) = (JoinSet::new(), 0);
+        let port = Arc::new(Port { server: self, tls, limits, seats, next_seat: AtomicU64::new(0), utility });
+        let mut tasks = JoinSet::new();
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => {
-                    seat += 1;
+                    let seat = port.next_seat.fetch_add(1, Relaxed);
                     let (party, (held, unseated)) = (Party::stranger(from.ip()), oneshot::channel());
                     locked(&port.seats).take(party, seat, held, usize::MAX);
                     tasks.spawn(Connection::new(port.clone(), party, seat).run(stream, unseated));
@@ -132,39 +134,40 @@ impl Server {
 struct Port<U> {
     server: Server,
     tls: TlsAcceptor,
-    patience: Duration,
+    limits: Limits,
     seats: Mutex<Seats<oneshot::Sender<Infallible>>>,
+    next_seat: AtomicU64,
     utility: U,
 }
 
 struct Connection<U> {
     port: Arc<Port<U>>,
-    party: Mutex<Party>,
-    seat: u64,
+    seat: Mutex<(Party, u64)>,
     /// When it last finished a handshake, the head of a request, or an answer. Bytes alone count for nothing.
     progressed: Mutex<Instant>,
 }
 
 impl<U> Drop for Connection<U> {
     fn drop(&mut self) {
-        locked(&self.port.seats).leave(*locked(&self.party), self.seat);
+        let (party, seat) = *locked(&self.seat);
+        locked(&self.port.seats).leave(party, seat);
     }
 }
 
 impl<U: Utility> Connection<U> {
     fn new(port: Arc<Port<U>>, party: Party, seat: u64) -> Connection<U> {
-        Connection { port, party: Mutex::new(party), seat, progressed: Mutex::new(Instant::now()) }
+        Connection { port, seat: Mutex::new((party, seat)), progressed: Mutex::new(Instant::now()) }
     }
 
     async fn run(self, stream: TcpStream, unseated: oneshot::Receiver<Infallible>) {
         let stalled = async {
-            let deadline = || *locked(&self.progressed) + self.port.patience;
+            let deadline = || *locked(&self.progressed) + self.port.limits.patience;
             while Instant::now() < deadline() {
                 sleep_until(deadline()).await;
             }
         };
         tokio::select! {
-            ending = self.converse(stream) => tracing::debug!(party = ?locked(&self.party), ?ending),
+            ending = self.converse(stream) => tracing::debug!(party = ?locked(&self.seat).0, ?ending),
             () = stalled => {}
             _ = unseated => {}
         }
@@ -183,6 +186,7 @@ impl<U: Utility> Connection<U> {
         self.note_progress();
         let service = service_fn(|request| async move {
             self.note_progress();
+            self.keep_its_seat(client);
             let reply = self.answer(client, request).await;
             self.note_progress();
             match reply.inspect_err(|refusal| tracing::debug!(%client, ?refusal)) {
@@ -195,19 +199,30 @@ impl<U: Utility> Connection<U> {
         Ok(http.serve_connection(TokioIo::new(stream), service).await?)
     }
 
+    /// The oldest seat gives way when all are taken, and that should be an idle connection's. A visit that is cut short begins again,
+    /// which would keep a rush going.
+    fn keep_its_seat(&self, client: Lfdi) {
+        let taken_since = self.port.next_seat.load(Relaxed) - locked(&self.seat).1;
+        if taken_since > self.port.limits.connections as u64 / 8 {
+            self.reseat(client);
+        }
+    }
+
+    /// Gives it the newest seat, if it still has one.
     fn reseat(&self, client: Lfdi) {
         let role = self.port.server.fleet().clients.get(&client).map(|client| client.role);
         let share = if role == Some(Role::Aggregator) { 512 } else { 16 };
-        let stranger = std::mem::replace(&mut *locked(&self.party), Party::Client(client));
+        let new = (Party::Client(client), self.port.next_seat.fetch_add(1, Relaxed));
+        let (party, seat) = std::mem::replace(&mut *locked(&self.seat), new);
         let mut seats = locked(&self.port.seats);
-        if let Some(held) = seats.leave(stranger, self.seat) {
-            seats.take(Party::Client(client), self.seat, held, share);
+        if let Some(held) = seats.leave(party, seat) {
+            seats.take(new.0, new.1, held, share);
         }
     }
 
     /// Controls that are withheld usually come within seconds, so a request for them waits.
     async fn outcome_of(&self, client: Lfdi, request: Request) -> Result<Outcome, Refusal> {
-        let Port { server, utility, patience, .. } = &*self.port;
+        let Port { server, utility, limits: Limits { patience, .. }, .. } = &*self.port;
         let attempt = |request| {
             // The clock is read under the lock, so that the fleet never sees time go back.
             let mut fleet = server.fleet();
@@ -224,7 +239,7 @@ impl<U: Utility> Connection<U> {
     }
 
     async fn answer(&self, client: Lfdi, request: hyper::Request<Incoming>) -> Result<Reply, Refusal> {
-        let Port { server, utility, patience, .. } = &*self.port;
+        let Port { server, utility, limits: Limits { patience, .. }, .. } = &*self.port;
         let charged = server.fleet().charge(client, server.clock.now());
         if charged == Err(Refusal::TooMany) {
             // A refusal costs as much as an answer, so only the wait slows a client that does not listen.

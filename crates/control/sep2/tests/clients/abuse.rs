@@ -85,6 +85,18 @@ fn idle_strangers_displace_only_each_other() {
 }
 
 #[test]
+fn a_client_that_is_busy_keeps_its_seat_while_later_ones_that_are_idle_give_way() {
+    let rig = Rig::with(Limits { connections: 8, patience: 3 * AGES });
+    let (mut busy, mut idle) = (rig.inverter().0, Vec::new());
+    for _ in 0..20 {
+        assert_eq!(busy.get("/tm").status, 200);
+        idle.push(rig.inverter().0);
+        assert_eq!(idle.last_mut().unwrap().get("/tm").status, 200);
+    }
+    assert!(is_closed(idle[0].answer()));
+}
+
+#[test]
 fn a_client_that_floods_is_slowed_and_another_is_not() {
     let rig = Rig::with(Limits { patience: Duration::from_secs(16), ..Limits::default() });
     let (mut flooder, _) = rig.inverter();
