@@ -12,12 +12,13 @@ from analysis.tools import ROOT, TARGET, nats_server
 BUILDS = TARGET / "builds"
 # By hash, since not every copy of the history has its tags.
 NAMED = {"first-working": "602dc94ec65bb5897c8f9d47d8c2d88c05d13211"}
+STRAIGHT = ["central", "--straight", "--standby", "--by-exception"]
 
 
 class Contender:
     def __init__(self, name, options):
         self.name, self.is_peer = name, name in PEERS
-        self.verb = ["central", "--straight"] if name == "central-straight" else [name if self.is_peer else "sim" if options.sim else "run"]
+        self.verb = STRAIGHT if name == "central-straight" else [name if self.is_peer else "sim" if options.sim else "run"]
         if self.is_peer:
             self.binary = options.peers.resolve() if options.peers else _build("poletop-peers")
             self.verb += ["--nats-server", nats_server()] if name == "central" else []

@@ -62,7 +62,7 @@ impl<Origin: Copy> Devices<Origin> {
 
     /// Says which devices have a new reading.
     pub fn handle(&mut self, origin: Origin, datagram: &[u8]) -> Vec<Device> {
-        let Ok(Readings { bus: (part, index), taken, voltage, powers }) = postcard::from_bytes(datagram) else {
+        let Ok(Readings { bus: (part, index), taken, voltage, powers, .. }) = postcard::from_bytes(datagram) else {
             return Vec::new();
         };
         let (bus, mut read) = (&mut self.buses[part][index], Vec::new());

@@ -14,9 +14,12 @@ use crate::curtail::Power;
 
 /// A peer has only one.
 pub const REVISION: Revision = Revision(1);
-/// Both as in Poletop: the longest that a setpoint outlives its oldest reading, and that a reading is used.
+/// As in Poletop: the longest that a setpoint outlives its oldest reading.
 pub const LEASE: Duration = poletop_plan::Timing::USUAL.lease();
-pub const READING_LIFE: Duration = poletop_protocol::timing::READING_LIFE;
+/// How often a gateway that reports by exception does so with nothing new. Its sensors measure every 200 ms, so that is every second round.
+pub const HEARTBEAT: Duration = Duration::from_millis(350);
+/// The longest that a reading is used. It outlasts two lost heartbeats.
+pub const READING_LIFE: Duration = Duration::from_millis(1_500);
 /// Nothing is encrypted, but each datagram is padded with what Poletop's header and tag take.
 const SECURITY_BYTES: usize = 24;
 
@@ -26,6 +29,8 @@ pub type BusPlace = (usize, usize);
 /// One round of a bus's samples.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Readings {
+    /// A row of `controller.csv`.
+    pub site: usize,
     pub bus: BusPlace,
     pub taken: Time,
     pub voltage: Option<Number>,

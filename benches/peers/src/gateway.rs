@@ -1,7 +1,7 @@
 //! The peers' gateway, one for each bus. It runs inside the plant, on the same device links as Poletop's own.
 //!
 //! It sends its samples at once, and twice if the voltage has just crossed the limit. It applies the newest limits that
-//! it has been sent, and the fail-safe when their lease ends.
+//! any centre has sent, and the fail-safe when their lease ends.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -13,18 +13,35 @@ use poletop_plan::{DeviceName, NodeId};
 use poletop_plant::{GatewayInfo, Plant, Rival};
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::Time;
+use serde::{Deserialize, Serialize};
 
 use crate::curtail::{Inverter, Model, Part, Power};
-use crate::field::{BusPlace, Heard, Limits, REVISION, Readings, encode};
+use crate::field::{BusPlace, HEARTBEAT, Heard, Limits, REVISION, Readings, encode};
 
-pub fn install(plant: &mut Plant, model: &Model) -> Result<()> {
+/// In the cluster's folder.
+pub const REPORTING_FILE: &str = "reporting.json";
+
+/// Where and when gateways send their readings.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Reporting {
+    /// By site: the controllers at whose addresses the centres listen. With none, each sends to its own controller.
+    pub centres: Vec<Vec<String>>,
+    /// Whether they send only heartbeats while the voltage stays under the limit and no inverter is held back.
+    pub by_exception: bool,
+}
+
+pub fn install(plant: &mut Plant, model: &Model, reporting: &Reporting) -> Result<()> {
     let mut buses = HashMap::new();
-    for (index, part) in model.sites.iter().flat_map(|parts| parts.iter().enumerate()) {
-        buses.extend(part.buses.iter().zip(0..).map(|(bus, place)| (format!("bus/{bus}"), (part, (index, place)))));
+    for (site, parts) in model.sites.iter().enumerate() {
+        for (index, part) in parts.iter().enumerate() {
+            let places = part.buses.iter().zip(0..);
+            buses.extend(places.map(|(bus, place)| (format!("bus/{bus}"), (site, part, (index, place)))));
+        }
     }
     let make = |info: &GatewayInfo| -> Result<Box<dyn Rival>> {
-        let &(part, bus) = buses.get(&*info.name).context("the peers need one gateway for each bus, and no other")?;
-        Ok(Box::new(Gateway::new(info, part, bus)))
+        let &(site, part, bus) =
+            buses.get(&*info.name).context("the peers need one gateway for each bus, and no other")?;
+        Ok(Box::new(Gateway::new(info, (site, part, bus), reporting)))
     };
     let gateways = plant.gateways().map(make).collect::<Result<_>>()?;
     plant.start_rivals(gateways);
@@ -33,6 +50,10 @@ pub fn install(plant: &mut Plant, model: &Model) -> Result<()> {
 
 struct Gateway {
     host: Arc<str>,
+    contacts: Vec<NodeId>,
+    by_exception: bool,
+    next_heartbeat: Time,
+    site: usize,
     bus: BusPlace,
     top: Number,
     was_over: bool,
@@ -49,10 +70,17 @@ struct Gateway {
 }
 
 impl Gateway {
-    fn new(info: &GatewayInfo, part: &Part, bus: BusPlace) -> Gateway {
+    fn new(info: &GatewayInfo, (site, part, bus): (usize, &Part, BusPlace), reporting: &Reporting) -> Gateway {
         let inverters: Vec<_> = part.inverters_at(bus.1).iter().map(|&it| (part.inverters[it].clone(), None)).collect();
         Gateway {
             host: info.controller.clone(),
+            contacts: match reporting.centres.get(site) {
+                Some(centres) => centres.iter().map(|name| NodeId::of(name)).collect(),
+                None => vec![NodeId::of(&info.controller)],
+            },
+            by_exception: reporting.by_exception,
+            next_heartbeat: Time(0),
+            site,
             bus,
             top: part.top,
             was_over: false,
@@ -70,9 +98,17 @@ impl Gateway {
         let is_over = self.voltage.map_or(self.was_over, |pu| pu > self.top);
         let copies = 1 + usize::from(std::mem::replace(&mut self.was_over, is_over) != is_over);
         let powers = std::mem::replace(&mut self.powers, vec![Heard::Nothing; self.inverters.len()]);
-        let bytes = encode(&Readings { bus: self.bus, taken: now, voltage: self.voltage.take(), powers });
-        let to = Route::Contact(NodeId::of(&self.host));
-        self.actions.extend(std::iter::repeat_n(bytes, copies).map(|bytes| Action::Datagram(Datagram { to, bytes })));
+        let is_calm = copies == 1 && !is_over && !powers.iter().any(|it| matches!(it, Heard::Held(..)));
+        let readings = Readings { site: self.site, bus: self.bus, taken: now, voltage: self.voltage.take(), powers };
+        if self.by_exception && is_calm && now < self.next_heartbeat {
+            return;
+        }
+        self.next_heartbeat = now + HEARTBEAT;
+        let bytes = encode(&readings);
+        for &contact in &self.contacts {
+            let datagram = || Action::Datagram(Datagram { to: Route::Contact(contact), bytes: bytes.clone() });
+            self.actions.extend(std::iter::repeat_with(datagram).take(copies));
+        }
     }
 }
 
@@ -91,7 +127,9 @@ impl Rival for Gateway {
 
     fn handle_datagram(&mut self, now: Time, bytes: &[u8]) {
         let Ok(Limits { order, expires, limits }) = postcard::from_bytes(bytes) else { return };
-        if order <= self.last_order || expires <= now {
+        // A centre that lacks a reading may only have lost it. If the other has too, the lease ends.
+        let can_wait = self.contacts.len() > 1 && self.expires.is_some() && limits.contains(&None);
+        if order <= self.last_order || expires <= now || can_wait {
             return;
         }
         (self.last_order, self.expires) = (order, Some(expires));

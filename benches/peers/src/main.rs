@@ -59,8 +59,9 @@ fn main() -> Result<ExitCode> {
         Command::Node { config, .. } => central::serve_forwarder(&config).map(|()| ExitCode::SUCCESS),
         Command::Centre { config } => central::serve_centre(&config).map(|()| ExitCode::SUCCESS),
         Command::Plant { .. } => {
-            let went_well = poletop_plant::process::serve_steered(|plant, scenario, _| {
-                gateway::install(plant, &curtail::Model::of(scenario)?)
+            let went_well = poletop_plant::process::serve_steered(|plant, scenario, setup| {
+                let reporting = serde_json::from_slice(&std::fs::read(setup.cluster.join(gateway::REPORTING_FILE))?)?;
+                gateway::install(plant, &curtail::Model::of(scenario)?, &reporting)
             });
             Ok(ExitCode::from(u8::from(!went_well)))
         }

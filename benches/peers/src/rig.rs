@@ -28,7 +28,7 @@ impl Rig {
         let mut record = new_record(scenario, Roster::of(&scenario.grid));
         record.run.simulated = true;
         let mut plant = Plant::new(scenario)?;
-        gateway::install(&mut plant, model)?;
+        gateway::install(&mut plant, model, &gateway::Reporting::default())?;
         Ok(Rig { plant, record, now: Time(0), elapsed: None, length: scenario.length })
     }
 

@@ -13,7 +13,7 @@ fn report(peer: &str, events: &str) -> Value {
     let (scenario, report) = (folder.path().join("scenario.toml"), folder.path().join("report.json"));
     std::fs::write(&scenario, sunrise.replace("\"..", &format!("\"{}", examples.display())) + events).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_poletop-peers"));
-    let output = command.arg(peer).arg(scenario).arg("--report").arg(&report).output().unwrap();
+    let output = command.args(peer.split(' ')).arg(scenario).arg("--report").arg(&report).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
     serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap()
 }
@@ -44,4 +44,15 @@ fn the_textbook_keeps_the_rows_of_a_controller_that_has_rebooted() {
     let wrong = |events: &str| report("textbook", events)["violations"]["convergence"].as_u64().unwrap();
     assert_eq!(wrong(over), 0);
     assert!(wrong(&format!("{over}{reboot}")) > 0);
+}
+
+/// On real processes. The centre is down for longer than a lease.
+#[test]
+fn a_standby_serves_while_the_centre_is_down() {
+    let failsafe_s = |options| {
+        let report = report(&format!("central --straight --centre-down 3 9 {options}"), "");
+        report["failsafe_inverter_s"].as_f64().unwrap()
+    };
+    let (alone, with_a_standby) = (failsafe_s("--by-exception"), failsafe_s("--by-exception --standby"));
+    assert!(alone > 150.0 * 3.0 && with_a_standby < alone / 3.0, "{alone} and {with_a_standby} inverter-seconds");
 }

@@ -106,10 +106,10 @@ impl FieldRecord {
         self.add_counts(other.traffic, other.packets_by_second, |name| name);
     }
 
-    /// Counts all the traffic as that of one node, which stands in for every controller.
-    pub fn credit_to(&mut self, node: &str) {
+    /// Counts each controller's traffic as that of the node which stands in for it.
+    pub fn credit(&mut self, stand_in: impl Fn(String) -> String) {
         let (traffic, packets) = (std::mem::take(&mut self.traffic), std::mem::take(&mut self.packets_by_second));
-        self.add_counts(traffic, packets, |_| node.to_owned());
+        self.add_counts(traffic, packets, stand_in);
     }
 
     fn add_counts(

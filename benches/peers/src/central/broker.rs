@@ -15,7 +15,18 @@ use super::Settings;
 use super::serve::CentreConfig;
 use crate::curtail::Model;
 
-pub const NAME: &str = "centre";
+/// A standby computes everything too, and gateways obey whichever answers first.
+pub const NAMES: [&str; 2] = ["centre", "standby"];
+
+/// The sites of each of a centre's workers: whole areas, dealt out evenly.
+pub fn workers(cluster: &Cluster, settings: &Settings) -> Vec<Vec<usize>> {
+    let areas = cluster.roster.0.iter().map(|member| &member.area).zip(0..).into_group_map();
+    let mut workers: Vec<Vec<usize>> = vec![Vec::new(); usize::from(settings.workers).min(areas.len())];
+    for sites in areas.into_values().sorted_by_key(|sites| (sites.len(), sites[0])).rev() {
+        workers.iter_mut().min_by_key(|worker| worker.len()).expect("there is an area").extend(sites);
+    }
+    workers
+}
 
 pub struct Broker {
     folder: PathBuf,
@@ -30,15 +41,17 @@ pub struct Broker {
 impl Broker {
     /// Writes its key and configurations, and starts nothing.
     pub fn new(
+        name: &str,
         model: &Model,
         cluster: &Cluster,
         address: SocketAddr,
         straight: Option<Vec<SocketAddr>>,
         settings: &Settings,
     ) -> Result<Broker> {
-        let (folder, authority) = (cluster.scratch(), Authority::load(&cluster.layout.authority_key())?);
+        let (folder, authority) = (cluster.scratch().join(name), Authority::load(&cluster.layout.authority_key())?);
+        std::fs::create_dir_all(&folder)?;
         let (credentials, trusted) = (folder.join("centre.pem"), folder.join("authority.pem"));
-        authority.issue(&Identity::gateway(NAME))?.save(&credentials)?;
+        authority.issue(&Identity::gateway(name))?.save(&credentials)?;
         std::fs::write(&trusted, authority.certificate_pem())?;
         let tls = format!("cert_file: {credentials:?}, key_file: {credentials:?}, ca_file: {trusted:?}");
         std::fs::write(
@@ -46,12 +59,7 @@ impl Broker {
             format!("listen: {address}\ntls {{ {tls}, verify: true, timeout: 10 }}"),
         )?;
 
-        let areas = cluster.roster.0.iter().map(|member| &member.area).zip(0..).into_group_map();
-        let mut workers: Vec<Vec<usize>> = vec![Vec::new(); usize::from(settings.workers).min(areas.len())];
-        for sites in areas.into_values().sorted_by_key(|sites| (sites.len(), sites[0])).rev() {
-            workers.iter_mut().min_by_key(|worker| worker.len()).expect("there is an area").extend(sites);
-        }
-        let batch_every = settings.batch_every();
+        let (batch_every, workers) = (settings.batch_every(), workers(cluster, settings));
         let config =
             CentreConfig { model: model.clone(), credentials, broker: address, batch_every, workers, straight };
         std::fs::write(folder.join("centre.json"), serde_json::to_vec(&config)?)?;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use poletop_plant::Outage;
 use poletop_plant::process::Command;
 use poletop_record::{Fault, FaultKind, Record, Time};
@@ -17,6 +17,7 @@ use super::proxy::{Proxy, lock};
 use super::serve::{FORWARDER_FILE, ForwarderConfig};
 use crate::conclude::new_record;
 use crate::curtail::Model;
+use crate::gateway::{REPORTING_FILE, Reporting};
 
 const BROKER_PORT: u16 = 4222;
 const TICK: Duration = Duration::from_millis(10);
@@ -34,10 +35,18 @@ pub struct Settings {
     /// Gateways send straight to the centre, over their own links. There are then no forwarders, and no NATS
     #[arg(long)]
     pub straight: bool,
+    // Both are off by default, since they need `--straight`. The first hides the centre's failure and most loss, for twice the
+    // gateways' bytes. The second saves bytes while all is calm. Give both to see Central at its best. See journal/a-better-central.md.
+    /// Gateways send to a second centre too, and obey whichever answers first
+    #[arg(long, requires = "straight")]
+    standby: bool,
+    /// A gateway with nothing to curtail sends only every second round of its readings
+    #[arg(long, requires = "straight")]
+    by_exception: bool,
     /// The centre's dataflow threads
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     pub workers: u8,
-    /// Kill the centre and its broker at one second of the scenario, and start them again at another
+    /// Kill the first centre and its broker at one second of the scenario, and start them again at another
     #[arg(long, num_args = 2, value_names = ["FROM", "TO"])]
     centre_down: Vec<u64>,
     // Off by default, since it takes a whole machine. Give it on real machines, where the centre's links could not
@@ -60,6 +69,21 @@ impl Settings {
     pub fn batch_every(&self) -> Duration {
         Duration::from_millis(self.batch_ms)
     }
+
+    fn centres(&self) -> &'static [&'static str] {
+        &broker::NAMES[..1 + usize::from(self.standby)]
+    }
+
+    /// The plant tells controllers apart by address, so each worker of the nth centre listens at that of its own nth site.
+    fn reporting(&self, cluster: &Cluster) -> Result<Reporting> {
+        let mut centres = vec![Vec::new(); if self.straight { cluster.roster.0.len() } else { 0 }];
+        for sites in broker::workers(cluster, self).iter().filter(|_| self.straight) {
+            ensure!(sites.len() >= self.centres().len(), "a standby needs two controllers in each area");
+            let names = Vec::from_iter(sites[..self.centres().len()].iter().map(|&it| cluster.name(it).to_string()));
+            sites.iter().for_each(|&site| centres[site].clone_from(&names));
+        }
+        Ok(Reporting { centres, by_exception: self.by_exception })
+    }
 }
 
 struct Run<'a> {
@@ -69,8 +93,9 @@ struct Run<'a> {
     fleet: Fleet,
     plant: Plant,
     proxy: Proxy,
-    /// On the centre's machine.
-    broker: Option<Broker>,
+    /// On the centres' machine, in the order of their names.
+    brokers: Vec<Broker>,
+    reporting: Reporting,
     record: Record,
 }
 
@@ -102,7 +127,10 @@ impl<'a> Run<'a> {
         placement: &Placement,
     ) -> Result<Run<'a>> {
         let (model, mut roster) = (Model::of(scenario)?, cluster.roster.clone());
-        roster.0.push(Member { name: broker::NAME.into(), area: broker::NAME.into(), is_pole: false });
+        let member = |&name: &&str| Member { name: name.into(), area: name.into(), is_pole: false };
+        roster.0.extend(settings.centres().iter().map(member));
+        let reporting = settings.reporting(cluster)?;
+        std::fs::write(cluster.layout.0.join(REPORTING_FILE), serde_json::to_vec(&reporting)?)?;
         let here = placement.controllers_here().collect::<Vec<_>>().into_iter();
         let forwarders = here.map(|site| (site, placement.public(site)));
         for (site, broker) in forwarders.clone() {
@@ -115,14 +143,18 @@ impl<'a> Run<'a> {
             |share: &Share| share.machines[if settings.centre_apart { share.machines.len() - 1 } else { 0 }];
         let centre = options.share.as_ref().map_or(placement.here(), centre_of);
         let (address, is_here) = (SocketAddr::new(centre, BROKER_PORT), centre == placement.here());
-        // The plant tells controllers apart by address, so the centre has a port for each site that it stands in for.
         let host = |site| if settings.straight { centre } else { placement.private(site).ip() };
         let sites = 0..placement.controllers();
         let hosts: Vec<_> = sites.map(|site| SocketAddr::new(host(site), placement.private(site).port())).collect();
-        let straight = settings.straight.then(|| hosts.clone());
+        let workers = broker::workers(cluster, settings);
+        let broker = |(nth, name): (usize, &&str)| {
+            let straight = settings.straight.then(|| workers.iter().map(|sites| hosts[sites[nth]]).collect());
+            Broker::new(name, &model, cluster, address, straight, settings)
+        };
         let mut run = Run {
             proxy: Proxy::start((&roster, scenario.links, scenario.seed), forwarders, address)?,
-            broker: is_here.then(|| Broker::new(&model, cluster, address, straight, settings)).transpose()?,
+            brokers: settings.centres().iter().enumerate().filter(|_| is_here).map(broker).collect::<Result<_>>()?,
+            reporting,
             fleet: Fleet::new(options, scenario, cluster, placement)?,
             plant: Plant::start(scenario, cluster, placement, &hosts, options)?,
             clock: Clock::of(options, cluster)?,
@@ -133,7 +165,7 @@ impl<'a> Run<'a> {
         run.record.run.share = options.share.as_ref().map(Share::for_record);
         run.plant.send(&Command::Start { origin: run.clock.origin() })?;
         std::thread::sleep(run.clock.until(Time(0)));
-        run.broker.iter_mut().try_for_each(|broker| broker.start(&options.poletop))?;
+        run.brokers.iter_mut().try_for_each(|broker| broker.start(&options.poletop))?;
         if !settings.straight {
             run.fleet.start(&[])?;
         }
@@ -157,7 +189,7 @@ impl<'a> Run<'a> {
     }
 
     fn check_alive(&mut self) -> Result<()> {
-        match self.broker.as_mut().and_then(Broker::death).or(self.fleet.deaths().pop()) {
+        match self.brokers.iter_mut().find_map(Broker::death).or(self.fleet.deaths().pop()) {
             Some(death) => bail!(death),
             None => Ok(()),
         }
@@ -171,7 +203,7 @@ impl<'a> Run<'a> {
         self.plant.send(&Command::Stop { end: self.record.run.end })?;
         std::thread::sleep(self.clock.until(zero));
         let counts = self.counts();
-        self.broker.iter_mut().for_each(Broker::begin);
+        self.brokers.iter_mut().for_each(Broker::begin);
         self.fleet.begin().map(|()| counts)
     }
 
@@ -190,7 +222,7 @@ impl<'a> Run<'a> {
             if self.clock.now() >= next_rounds {
                 self.check_alive()?;
                 self.fleet.sample_memory(next_rounds);
-                self.broker.iter_mut().for_each(|broker| broker.sample_memory(next_rounds));
+                self.brokers.iter_mut().for_each(|broker| broker.sample_memory(next_rounds));
                 next_rounds = next_rounds + ROUNDS_EVERY;
             }
             std::thread::sleep(self.clock.until(timeline.next_at().map_or(end, |at| zero + at)).min(TICK));
@@ -214,7 +246,9 @@ impl<'a> Run<'a> {
     }
 
     fn fail_centre(&mut self, elapsed: Duration) -> Result<()> {
-        let (Some(broker), &[from, to]) = (&mut self.broker, &self.settings.centre_down[..]) else { return Ok(()) };
+        let (Some(broker), &[from, to]) = (self.brokers.first_mut(), &self.settings.centre_down[..]) else {
+            return Ok(());
+        };
         let kind = match ((from..to).contains(&elapsed.as_secs()), broker.is_running()) {
             (true, true) => {
                 broker.kill();
@@ -223,13 +257,13 @@ impl<'a> Run<'a> {
             (false, false) => broker.start(&self.options.poletop).map(|()| FaultKind::Restart)?,
             _ => return Ok(()),
         };
-        self.record.faults.push(Fault { at: self.clock.now(), kind, controller: broker::NAME.into() });
+        self.record.faults.push(Fault { at: self.clock.now(), kind, controller: broker::NAMES[0].into() });
         Ok(())
     }
 
     fn finish(mut self, at_zero: &[(Traffic, u64)], placement: &Placement) -> Result<Record> {
         let (counts, mut usages, centre) = (self.counts(), self.fleet.usage(), placement.controllers());
-        usages.extend(self.broker.take().map(|broker| (centre, broker.finish())));
+        usages.extend((centre..).zip(self.brokers.drain(..).map(Broker::finish)));
         let Record { run, faults, .. } = &mut self.record;
         for (end, (now, at_zero)) in counts.into_iter().zip(at_zero).enumerate() {
             let mut usage = usages.remove(&end).unwrap_or_default();
@@ -240,7 +274,8 @@ impl<'a> Run<'a> {
         faults.retain(|fault| ours.contains(&&fault.controller));
         let mut plant = self.plant.finish()?;
         if self.settings.straight {
-            plant.field.credit_to(broker::NAME);
+            let is_the_standbys = |name: &String| self.reporting.centres.iter().any(|it| it.get(1) == Some(name));
+            plant.field.credit(|name| broker::NAMES[usize::from(is_the_standbys(&name))].to_owned());
         }
         Ok(Record { plant, ..self.record })
     }

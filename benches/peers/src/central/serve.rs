@@ -1,6 +1,5 @@
 //! The forwarder and the centre as processes. Both end when their standard input closes.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,9 +13,9 @@ use poletop_edge::Config;
 use poletop_plan::NodeId;
 use poletop_trust::{Credentials, Role};
 use serde::{Deserialize, Serialize};
+use socket2::SockRef;
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc::unbounded_channel;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Direct;
 use super::centre::Centre;
@@ -24,10 +23,12 @@ use super::forwarder::Forwarder;
 use super::wire::{self, Batch, Orders};
 use crate::curtail::{Model, Part};
 use crate::devices::Devices;
+use crate::field::Readings;
 
 /// Lies beside the `node.toml` that names the forwarder's key and address.
 pub const FORWARDER_FILE: &str = "forwarder.json";
 const LONGEST_DATAGRAM: usize = 2_048;
+const RECEIVE_BUFFER: usize = 4 << 20;
 const RECONNECT: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +48,7 @@ pub struct CentreConfig {
     pub batch_every: Duration,
     /// The sites of each worker: whole areas, so that workers have nothing to exchange.
     pub workers: Vec<Vec<usize>>,
-    /// If gateways send straight to the centre: where it listens for those of each site.
+    /// If gateways send straight to the centre: where each worker listens.
     pub straight: Option<Vec<SocketAddr>>,
 }
 
@@ -65,7 +66,7 @@ pub fn serve_centre(config: &Path) -> Result<()> {
         let (config, ended) = (config.clone(), ended.clone());
         std::thread::spawn(move || {
             ended.send(match &config.straight {
-                Some(addresses) => block_on(decide_directly(&config, &config.workers[worker], addresses)),
+                Some(addresses) => block_on(decide_directly(&config, &config.workers[worker], addresses[worker])),
                 None => block_on(decide(&config, &config.workers[worker])),
             })
         });
@@ -132,29 +133,20 @@ async fn decide(config: &CentreConfig, sites: &[usize]) -> Result<()> {
     }
 }
 
-async fn decide_directly(config: &CentreConfig, sites: &[usize], addresses: &[SocketAddr]) -> Result<()> {
-    let ((sender, mut datagrams), mut sockets) = (unbounded_channel(), BTreeMap::new());
-    for &site in sites {
-        let (socket, sender) = (Arc::new(UdpSocket::bind(addresses[site]).await?), sender.clone());
-        sockets.insert(site, socket.clone());
-        tokio::spawn(async move {
-            let mut buffer = [0; LONGEST_DATAGRAM];
-            while let Ok((length, gateway)) = socket.recv_from(&mut buffer).await {
-                // This fails only as the process ends.
-                let _ = sender.send((site, gateway, buffer[..length].to_vec()));
-            }
-        });
-    }
+async fn decide_directly(config: &CentreConfig, sites: &[usize], address: SocketAddr) -> Result<()> {
+    let (socket, mut buffer) = (UdpSocket::bind(address).await?, [0; LONGEST_DATAGRAM]);
+    SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER)?;
     let (mut centre, start) = (Direct::new(&config.model, sites, config.batch_every), Instant::now());
     loop {
         let wait = centre.next_due().map_or(config.batch_every, |due| due.saturating_sub(start.elapsed()));
-        let mut next = tokio::select! { datagram = datagrams.recv() => datagram, () = sleep(wait) => None };
-        while let Some((site, gateway, bytes)) = next {
-            centre.handle_datagram(start.elapsed(), site, gateway, &bytes);
-            next = datagrams.try_recv().ok();
+        let mut next = timeout(wait, socket.recv_from(&mut buffer)).await.ok().transpose()?;
+        while let Some((length, gateway)) = next {
+            let Readings { site, .. } = postcard::from_bytes(&buffer[..length])?;
+            centre.handle_datagram(start.elapsed(), site, gateway, &buffer[..length]);
+            next = socket.try_recv_from(&mut buffer).ok();
         }
-        for (site, gateway, bytes) in centre.advance(start.elapsed()) {
-            sockets[&site].send_to(&bytes, gateway).await?;
+        for (_, gateway, bytes) in centre.advance(start.elapsed()) {
+            socket.send_to(&bytes, gateway).await?;
         }
     }
 }
