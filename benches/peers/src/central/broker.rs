@@ -18,10 +18,12 @@ use crate::curtail::Model;
 /// A standby computes everything too, and gateways obey whichever answers first.
 pub const NAMES: [&str; 2] = ["centre", "standby"];
 
-/// The sites of each of a centre's workers: whole areas, dealt out evenly.
+/// The sites of each of a centre's workers: whole areas, dealt out evenly. The plant lets a gateway reach only the addresses of
+/// its own area, so where gateways send straight each area has a worker.
 pub fn workers(cluster: &Cluster, settings: &Settings) -> Vec<Vec<usize>> {
     let areas = cluster.roster.0.iter().map(|member| &member.area).zip(0..).into_group_map();
-    let mut workers: Vec<Vec<usize>> = vec![Vec::new(); usize::from(settings.workers).min(areas.len())];
+    let count = if settings.straight { areas.len() } else { usize::from(settings.workers).min(areas.len()) };
+    let mut workers: Vec<Vec<usize>> = vec![Vec::new(); count];
     for sites in areas.into_values().sorted_by_key(|sites| (sites.len(), sites[0])).rev() {
         workers.iter_mut().min_by_key(|worker| worker.len()).expect("there is an area").extend(sites);
     }

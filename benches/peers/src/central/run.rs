@@ -43,7 +43,7 @@ pub struct Settings {
     /// A gateway with nothing to curtail sends only every second round of its readings
     #[arg(long, requires = "straight")]
     by_exception: bool,
-    /// The centre's dataflow threads
+    /// The centre's dataflow threads. With --straight there is one for each area
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     pub workers: u8,
     /// Kill the first centre and its broker at one second of the scenario, and start them again at another
