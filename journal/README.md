@@ -291,6 +291,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 - [A proof of order that cannot overflow](a-proof-of-order.md): the design and its model
 - [Floors and marks](floors-and-marks.md): that proof as it was built
 - [Racing twins](racing-twins.md): why a change of route costs half a second, and how nodes avoid one
+- [A better Central](a-better-central.md): with a standby it is as quick through failures and loss
 - [Three old answers that cost a lease](three-old-answers.md): traced causes of rare fail-safes, and cures that are not in the tree
 - [Abridged marks](abridged-marks.md): where the bytes between boards go, and a saving that is not in the tree
 - [Nobody does without a reading that is known to be alive](known-to-be-alive.md), in part: see [claims](claims.md#an-answer-in-doubt-may-tighten)

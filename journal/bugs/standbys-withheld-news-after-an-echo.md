@@ -17,7 +17,7 @@ These are three simulations of 150 controllers for two minutes, with a tenth of 
 | Every child is told whatever news has changed. | 0 | 96 | 3 |
 | Every child is told what leaves its firm band. | not run | | 5, of the first 330 |
 | A gateway is told 50 ms later, unless a better twin says that it is telling. | 2 | 366 | not played |
-| **The first of those, in a flat tree alone** | FLAT | FLATMAX | 0 |
+| **The first of those, in a flat tree alone** | 0 | 119 | 0 |
 
 The third fails where the better twin does tell, and its packet is lost. All the tests that failed have deep trees, where a standby's answer must be [proved anew at each level](../racing-twins.md). So deep trees keep the old rule, and its rare delay.
 Each row is also another draw of those tests, so the last may owe part of its 0 to chance.
