@@ -233,3 +233,16 @@ Each of these was read by someone who did not write it.
 | Each program's claims are judged under the overrides of the whole record. | Yes. Those are the overrides by which the merged write was already judged. It has no doctored record of its own. |
 | A program that has come back, or whose gateway has got the device back, counts as its fail-safe until it claims. | Yes. It had not counted at all, so the value that is asked for is never looser. It has no doctored record of its own. |
 | A silence excuses the lack of the devices that its gateway has in that lull, and not of all that it ever has. | Stricter. `a_silence_is_of_the_devices_that_its_gateway_has_then…` has a right value and a wrong one. |
+## The history
+
+| change | is it as strict? |
+| --- | --- |
+| The historian's `accounts.rs` and `large.rs`, from `696d294a` to `b5bc20b6`. A second reader (a model) read these. | Yes. Two tests are new. Three count one more byte for a period's causes, and assert what they did. `large.rs` finds the same references under their program. |
+
+Their author wrote the next rows. [The journal](causes.md#the-choice) has the reasons.
+
+| change | why it asks as much |
+| --- | --- |
+| `lost_energy_has_the_causes_that_the_plant_saw` has a new truth for each cause. | **The meaning has changed:** a climb counts for its cut, and not for what follows. The scenario and the 2% are the same, and each customer is still held to the plant's own figure. |
+| It waits until the historian has stored what it fetched. It counts a fail-safe of `market` with that program, if a lease has ended or it is under 2%. | That fail-safe has the same value, so the plant cannot tell them apart. Any at all used to fail the test, so **it now allows a little.** |
+| Two tests in `accounts.rs` give what each cause withheld, where they gave readings. | They expect the same. The gateway's `losses.rs` now tests the sharing. |

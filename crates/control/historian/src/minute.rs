@@ -10,7 +10,7 @@ use itertools::Itertools;
 use poletop_language::{Number, Relation};
 use poletop_plan::ProgramName;
 use poletop_plan::vocabulary::{AVAILABLE_KW, BUS, CURTAILING, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
-use poletop_protocol::history::{Cause, Control, InputName, InputSummary, OutputSummary, Page, Period, Spell, Spread};
+use poletop_protocol::history::{Cause, Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -94,25 +94,19 @@ impl<'c> Opened<'c> {
         [last, failed.max().map(|(_, program)| program)]
     }
 
-    /// What the device's limit withheld, shared out by what it fell short by under each cause.
-    fn losses_by_cause(&self, (table, id): (&str, &str), device: &Device) -> Causes {
-        let Some(((output, limit), lost_kwh)) = device.lowest_limit().zip(device.lost_kwh(true)) else {
-            return Causes::default();
-        };
-        let shortfall = |spell: &Spell| {
-            let name = self.source.page.inputs.get(spell.input as usize)?;
-            (*name.name == *POWER && (&*name.device.table, &*name.device.id) == (table, id)).then_some(())?;
-            let mean = |column| Some(spell.means.get(name.columns.iter().position(|it| &**it == column)?)?.to_f64());
-            Some((mean(AVAILABLE_KW)? - mean(KW)?.max(0.0)) * seconds(spell.covered_ms))
-        };
-        let spells = self.period.causes.iter().flat_map(|it| it.readings.iter().map(|spell| (&it.cause, spell)));
-        // A gateway sorts readings only by the causes of `limit`.
-        let spells = spells.filter(|_| output == LIMIT);
-        let mut weights = Vec::from_iter(spells.filter_map(|(cause, spell)| Some((cause, shortfall(spell)?.max(0.0)))));
-        if weights.is_empty() {
-            weights.extend(self.causes(limit).filter(|&(_, is_last)| is_last).map(|(cause, _)| (cause, 1.0)));
+    /// What the device has lost, and how much of that each cause's limits have withheld.
+    fn losses(&self, device: &Device) -> (Option<f64>, Causes) {
+        let mut causes = Causes::default();
+        for ((_, limit), summary) in device.limits().cartesian_product(&self.period.causes) {
+            if let Ok(at) = summary.withheld.binary_search_by_key(&limit.output, |it| it.0) {
+                causes.charge(&summary.cause, summary.withheld[at].1.to_f64() / 3_600.0);
+            }
         }
-        Causes::sharing(lost_kwh, &weights)
+        let Some(by_the_period) = device.lost_kwh() else { return (None, Causes::default()) };
+        // An earlier release's gateway names no causes, and nor does any for a `hold` output.
+        let is_whole = device.is_held_by_limits_alone() && device.limits().all(|it| self.causes(it.1).next().is_some());
+        let withheld: f64 = causes.0.values().fold(0.0, |sum, kwh| sum + kwh);
+        (Some(if is_whole { withheld } else { by_the_period.max(withheld) }), causes)
     }
 
     /// The table and id of each of its devices, some of them twice.
@@ -186,23 +180,25 @@ impl Device<'_> {
         parts.map(kwh).reduce(|one, other| (one.0 + other.0, one.1 + other.1))
     }
 
-    fn lowest_limit(&self) -> Option<(&str, &OutputSummary)> {
-        let limits = self.outputs.iter().copied().filter(|(name, _)| CURTAILING.contains(name));
-        limits.min_by_key(|(name, it)| (it.values.least, *name != LIMIT))
+    fn limits(&self) -> impl Iterator<Item = (&str, &OutputSummary)> + Clone {
+        self.outputs.iter().copied().filter(|(name, _)| CURTAILING.contains(name))
     }
 
-    /// What it draws is not lost. Nor is more lost than its lowest limit could withhold, if no other setpoint holds it back: the
-    /// rest went elsewhere, as into a battery of its own. With `by_the_limit`, what other setpoints may have cost is left out.
-    fn lost_kwh(&self, by_the_limit: bool) -> Option<f64> {
+    /// Whether it has limits, which were known all along, and no other setpoint that could have held it back.
+    fn is_held_by_limits_alone(&self) -> bool {
         let is_known = |it: &OutputSummary| it.ms[Control::Unwritten.place()] == 0;
-        let is_idle = |it: &OutputSummary| is_known(it) && [it.values.least, it.values.most] == [Number::ZERO; 2];
-        let is_accounted_for = |(name, it): &(&str, &OutputSummary)| match CURTAILING.contains(name) {
-            true => is_known(it),
-            false => by_the_limit || is_idle(it),
-        };
-        let limit = self.lowest_limit().filter(|_| self.outputs.iter().all(is_accounted_for));
+        let is_idle = |it: &OutputSummary| [it.values.least, it.values.most] == [Number::ZERO; 2];
+        let is_accounted_for =
+            |(name, it): &(&str, &OutputSummary)| is_known(it) && (CURTAILING.contains(name) || is_idle(it));
+        self.limits().next().is_some() && self.outputs.iter().all(is_accounted_for)
+    }
+
+    /// So far as the period's sums can tell. What it draws is not lost. Nor is more lost than its lowest limit could withhold, if
+    /// no other setpoint holds it back: the rest went elsewhere, as into a battery of its own.
+    fn lost_kwh(&self) -> Option<f64> {
+        let limit = self.limits().map(|(_, it)| it.values.least).min().filter(|_| self.is_held_by_limits_alone());
         let available = self.spreads(POWER, [AVAILABLE_KW]).into_iter().map(|([it], _)| it.most).max()?;
-        let most_kw = limit.map_or(f64::INFINITY, |(_, it)| available.to_f64() - it.values.least.to_f64());
+        let most_kw = limit.map_or(f64::INFINITY, |it| available.to_f64() - it.to_f64());
         let lost_kw = |[kw, available]: [f64; 2]| (available - kw.max(0.0)).min(most_kw).max(0.0);
         self.energy([KW, AVAILABLE_KW], lost_kw).map(|(kwh, _)| kwh)
     }
@@ -354,6 +350,7 @@ fn add_rows(
         let (energy_kwh, metered_s) = device.energy([KW], |[kw]| kw).unzip();
         let drawn = device.energy([KW, AVAILABLE_KW], |[kw, _]| if kw < 0.0 { -kw } else { 0.0 });
         let assessed_kwh = device.energy([KW, AVAILABLE_KW], |[kw, _]| kw).map_or(0.0, |(kwh, _)| kwh);
+        let (lost_kwh, causes) = opened.losses(device);
         let mut row = DeviceRow {
             time,
             began: Some(Time(opened.period.began_ms.saturating_add(source.page.to_unix_ms))),
@@ -364,8 +361,8 @@ fn add_rows(
             feeder: place.feeder.as_deref().map(str::to_owned),
             metered_s: metered_s.unwrap_or(0.0),
             energy_kwh,
-            lost_kwh: device.lost_kwh(false),
-            causes: opened.losses_by_cause((table, id), device),
+            lost_kwh,
+            causes,
             drawn_kwh: drawn.map(|(kwh, _)| kwh),
             unassessed_kwh: energy_kwh.map(|kwh| kwh - assessed_kwh),
             lowest_pu: voltages.map(|(lowest, _)| lowest),

@@ -10,11 +10,11 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::Revision;
 use poletop_plan::overrides::Override;
-use poletop_plan::vocabulary::LIMIT;
+use poletop_plan::vocabulary::CURTAILING;
 use poletop_protocol::Reason;
 use poletop_protocol::history::{
     Cause, CauseSummary, Control, Cursor, HeldBackSummary, InputName, InputSummary, OutputSummary, OverrideSummary,
-    PERIODS_KEPT, Pace, Page, Period, Spell, Spread, USUAL_PERIOD,
+    PERIODS_KEPT, Pace, Page, Period, Spread, USUAL_PERIOD,
 };
 use poletop_protocol::message::encode;
 use poletop_protocol::timing::PATIENCE;
@@ -26,6 +26,7 @@ use crate::devices::Devices;
 use crate::inspect::Inspection;
 use crate::outputs::Port;
 use crate::tally::{Tally, rounded_ms};
+use crate::withheld::Limit;
 
 /// A question shows only that the period before was collected. So more than this many mean that a round has been missed.
 const USUALLY_UNCOLLECTED: usize = 2;
@@ -56,6 +57,8 @@ pub struct History {
     steady: Option<(SmallVec<[Number; 8]>, Duration)>,
     /// Each that has held any port at a bound in the open period, with those ports.
     overrides: Vec<(Arc<Override>, BTreeSet<u32>)>,
+    /// By port, what the sensors have been told, and how many of those then had a use for it.
+    limits: (Vec<Option<Limit>>, usize),
     inputs: Vec<InputName>,
     /// Each encoded, oldest first. The last has the number `count`.
     closed: VecDeque<Vec<u8>>,
@@ -100,6 +103,7 @@ impl History {
             outputs: Vec::new(),
             steady: None,
             overrides: Vec::new(),
+            limits: (Vec::new(), 0),
             inputs: Vec::new(),
             closed: VecDeque::new(),
             count: 0,
@@ -129,6 +133,25 @@ impl History {
         }
     }
 
+    /// Notes what is in force from now on, so it must come after anything changes that, and before the next sample.
+    pub fn note_limits(&mut self, now: Instant, devices: &mut Devices, inspection: &Inspection) {
+        let (Devices { outputs, sensors, .. }, (told, assessed)) = (devices, &mut self.limits);
+        if sensors.assessed == 0 {
+            return;
+        }
+        let has_more = std::mem::replace(assessed, sensors.assessed) != sensors.assessed;
+        told.resize(outputs.ports().len(), None);
+        let ports = outputs.ports().iter().zip(told).zip(0..);
+        for ((port, told), output) in ports.filter(|((port, _), _)| CURTAILING.contains(&&*port.name)) {
+            let known = port.control(now).filter(|_| !port.is_hold() && inspection.failure(port).is_none());
+            let limit = known.map(|it| Limit { kw: inspection.in_force(port, it.0), cause: cause(port, it), output });
+            if has_more || limit != *told {
+                sensors.note_limit(now, &port.device, output, limit.clone());
+                *told = limit;
+            }
+        }
+    }
+
     fn end_the_steady_spell(&mut self) {
         let Some((values, time)) = self.steady.take() else { return };
         for (tally, value) in self.outputs.iter_mut().zip(values) {
@@ -137,9 +160,8 @@ impl History {
         }
     }
 
-    fn tally(&mut self, watched: Duration, devices: &mut Devices, inspection: &Inspection) {
+    fn tally(&mut self, watched: Duration, devices: &Devices, inspection: &Inspection) {
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
-        let mut new_causes = BTreeMap::new();
         for ((tally, port), place) in self.outputs.iter_mut().zip(devices.outputs.ports()).zip(0..) {
             let Some((written, control)) = port.control(self.tallied) else { continue };
             let value = inspection.in_force(port, written);
@@ -151,24 +173,15 @@ impl History {
             if let (Control::Failsafe | Control::Lapsed, Some(held_back)) = (control, port.held_back(self.tallied)) {
                 *tally.held_back.entry(held_back.reason).or_default() += watched;
             }
-            // An override bounds a fail-safe as it does a computed value.
-            let is_bounded =
-                !port.is_hold() && matches!(control, Control::Override | Control::Failsafe | Control::Lapsed);
-            let holding = || port.overrides.iter().filter(move |it| is_bounded && it.allowed.is_bounded_at(written));
-            if holding().next().is_some() {
+            if holding(port, (written, control)).next().is_some() {
                 tally.overridden += watched;
             }
-            let cause = match (holding().next(), control) {
-                (Some(held), _) => Cause::Override(held.name.as_str().into()),
-                (None, Control::Failsafe | Control::Lapsed) => Cause::Failsafe(port.winning_program()),
-                (None, _) => Cause::Rules(port.winning_program()),
-            };
+            let cause = cause(port, (written, control));
             if !port.is_hold() && tally.causes.last() != Some(&cause) {
-                new_causes.extend((*port.name == *LIMIT).then(|| (&port.device, cause.clone())));
                 tally.causes.retain(|earlier| *earlier != cause);
                 tally.causes.push(cause);
             }
-            for held in holding() {
+            for held in holding(port, (written, control)) {
                 if let Some((_, places)) = self.overrides.iter_mut().find(|(known, _)| known == held) {
                     places.insert(place);
                 } else if self.overrides.len() < MOST_OVERRIDES {
@@ -177,7 +190,6 @@ impl History {
             }
             tally.last = Some((value, control));
         }
-        devices.sensors.note_causes(&new_causes);
     }
 
     /// Ends the open period early.
@@ -257,17 +269,18 @@ impl History {
         self.must_be_saved |= self.after(self.asked_after).len() > USUALLY_UNCOLLECTED;
     }
 
-    fn causes(&mut self, devices: &mut Devices) -> Vec<CauseSummary> {
+    fn causes(&self, devices: &mut Devices) -> Vec<CauseSummary> {
         let mut all = BTreeMap::<Cause, (Vec<_>, Vec<_>)>::new();
         for (OutputTally { causes, .. }, output) in self.outputs.iter().zip(0..) {
             for cause in causes {
                 all.entry(cause.clone()).or_default().0.push((output, causes.last() == Some(cause)));
             }
         }
-        for (cause, name, spell) in devices.sensors.take_spells() {
-            all.entry(cause).or_default().1.push(Spell { input: self.place_of(name), ..spell });
+        for (cause, output, kw_s) in devices.sensors.take_withheld() {
+            all.entry(cause).or_default().1.push((output, kw_s));
         }
-        all.into_iter().map(|(cause, (outputs, readings))| CauseSummary { cause, outputs, readings }).collect()
+        all.values_mut().for_each(|(_, withheld)| withheld.sort());
+        all.into_iter().map(|(cause, (outputs, withheld))| CauseSummary { cause, outputs, withheld }).collect()
     }
 
     fn place_of(&mut self, name: InputName) -> u32 {
@@ -320,6 +333,20 @@ impl History {
     pub fn take_unsaved(&mut self, devices: &Devices) -> Option<Page> {
         let is_due = std::mem::take(&mut self.must_be_saved) && self.to_unix_ms.is_some();
         is_due.then(|| self.page_of(self.after(self.asked_after).cloned().collect(), devices))
+    }
+}
+
+/// The overrides that hold a leased output at the value that it was written. They bound a fail-safe as they do a computed value.
+fn holding(port: &Port, (written, control): (Number, Control)) -> impl Iterator<Item = &Arc<Override>> {
+    let is_bounded = !port.is_hold() && matches!(control, Control::Override | Control::Failsafe | Control::Lapsed);
+    port.overrides.iter().filter(move |it| is_bounded && it.allowed.is_bounded_at(written))
+}
+
+fn cause(port: &Port, (written, control): (Number, Control)) -> Cause {
+    match (holding(port, (written, control)).next(), control) {
+        (Some(held), _) => Cause::Override(held.name.as_str().into()),
+        (None, Control::Failsafe | Control::Lapsed) => Cause::Failsafe(port.winning_program()),
+        (None, _) => Cause::Rules(port.winning_program()),
     }
 }
 

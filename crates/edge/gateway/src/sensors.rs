@@ -4,14 +4,14 @@
 //! its start, while it was paused, or while it had no room for the sensor. Until then the reading is *awaited*, and no frame is made.
 //! That wait is the same under any program. How long a sample then counts is each duty's own [`ShelfLife`].
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::vocabulary::{AVAILABLE_KW, POWER};
 use poletop_plan::{DeviceName, Duty, Input, Ranges, Snug, Timing};
-use poletop_protocol::history::{Cause, InputName, InputSummary, Spell};
+use poletop_protocol::history::{Cause, InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
 use poletop_protocol::timing::{PATIENCE, READING_LIFE, SLOW_READING_LIFE, reading_life};
@@ -21,6 +21,7 @@ use crate::Instant;
 use crate::recent::{Columns, Recent, Stay};
 use crate::shelf_life::ShelfLife;
 use crate::tally::{Declared, InputTally};
+use crate::withheld::Limit;
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
 const MOST_SENSORS: usize = 1_024;
@@ -71,6 +72,8 @@ pub struct Sensors {
     recent_clock: Recent,
     /// Counts samples, so that a leaf can tell whether there have been any.
     pub edition: u64,
+    /// How many have ever said what their devices could make.
+    pub assessed: usize,
 }
 
 /// Of the duties that read one sensor. Operators and the history are shown a sample for as long as any counts it.
@@ -120,6 +123,7 @@ impl Sensors {
             calendar: None,
             recent_clock: Recent::default(),
             edition: 0,
+            assessed: 0,
         }
     }
 
@@ -212,7 +216,7 @@ impl Sensors {
     pub fn find_or_add(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         let id = *self.ids.entry((device.clone(), input.clone())).or_insert(SensorId(self.sensors.len()));
         match self.sensors.get_mut(id.0) {
-            Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
+            Some(sensor) if sensor.is_offered && sensor.columns == *columns => return id,
             Some(sensor) => (sensor.columns, sensor.sample, sensor.is_offered) = (columns.clone(), None, true),
             None => {
                 self.sensors.push_snug(Sensor {
@@ -232,6 +236,10 @@ impl Sensors {
                     tally: InputTally::of(self.assigned.get(&(device.clone(), input.clone())).cloned().flatten()),
                 });
             }
+        }
+        let withheld = &mut self.sensors[id.0].tally.withheld;
+        if withheld.is_none() && **input == *POWER && columns.iter().any(|it| **it == *AVAILABLE_KW) {
+            (*withheld, self.assessed) = (Some(Box::default()), self.assessed + 1);
         }
         id
     }
@@ -372,23 +380,17 @@ impl Sensors {
         summaries
     }
 
-    /// The later samples of each of these devices count for its cause.
-    pub fn note_causes(&mut self, causes: &BTreeMap<&DeviceName, Cause>) {
-        for ((device, _), id) in self.ids.iter().take_while(|_| !causes.is_empty()) {
-            if let Some(cause) = causes.get(device) {
-                self.sensors[id.0].tally.cause = Some(cause.clone());
-            }
+    /// From now on, this output of the device has this limit.
+    pub fn note_limit(&mut self, now: Instant, device: &DeviceName, output: u32, limit: Option<Limit>) {
+        static NAME: LazyLock<Arc<str>> = LazyLock::new(|| POWER.into());
+        if let Some(id) = self.ids.get(&(device.clone(), NAME.clone())) {
+            self.sensors[id.0].tally.note_limit(now, output, limit);
         }
     }
 
-    pub fn take_spells(&mut self) -> Vec<(Cause, InputName, Spell)> {
-        let mut spells = Vec::new();
-        for ((device, name), id) in &self.ids {
-            for (cause, columns, spell) in self.sensors[id.0].tally.take_spells() {
-                spells.push((cause, InputName { device: device.clone(), name: name.clone(), columns }, spell));
-            }
-        }
-        spells
+    /// The kW s that each cause has withheld through each output, since this was last asked.
+    pub fn take_withheld(&mut self) -> impl Iterator<Item = (Cause, u32, Number)> {
+        self.sensors.iter_mut().filter_map(|it| it.tally.withheld.as_mut()).flat_map(|it| it.close())
     }
 
     /// For an input such as `clock(inverter; day, hour)`.

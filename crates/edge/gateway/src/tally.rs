@@ -3,21 +3,20 @@
 use std::time::Duration;
 
 use poletop_number::{Bounds, Number};
+use poletop_plan::vocabulary::{AVAILABLE_KW, KW};
 use poletop_plan::{Ranges, Snug};
-use poletop_protocol::history::{Cause, InputSummary, Spell, Spread};
+use poletop_protocol::history::{InputSummary, Spread};
 use poletop_protocol::leaf::Values;
 use smallvec::{SmallVec, smallvec};
 
 use crate::Instant;
 use crate::recent::{Columns, are_the_same};
+use crate::withheld::{Limit, Withheld};
 
 /// A sample stands for this long, even if it counts as a reading for less. So slow equipment still has its energy counted.
 const LONGEST_STAND: Duration = Duration::from_secs(5);
 /// Of one input in one period. Time with any further set of columns is a gap.
 const MOST_SETS_OF_COLUMNS: usize = 6;
-
-/// The same, for the causes that its samples are told apart by.
-const MOST_CAUSES: usize = 12;
 
 /// One value over time.
 #[derive(Clone, Copy, Default)]
@@ -43,10 +42,8 @@ pub struct InputTally {
     /// are within their ranges are kept apart from the rest, so that a wild value does not spoil their mean.
     tallies: Vec<(Columns, bool, Vec<Tally>)>,
     declared: Declared,
-    /// What decides its device's `limit` now. A sample counts for the cause under which it was taken.
-    pub cause: Option<Cause>,
-    /// The samples that were within their ranges, once more.
-    by_cause: Vec<(Cause, Columns, Vec<Tally>)>,
+    /// For a `power` that has ever said what its device could make.
+    pub withheld: Option<Box<Withheld>>,
     has_gap: bool,
     /// The end of the last period that took its share of a standing sample.
     counted_until: Option<Instant>,
@@ -58,6 +55,8 @@ struct Standing {
     kind: Kind,
     /// The place of each of its columns that has a range, with that.
     ranges: SmallVec<[(usize, Bounds); 2]>,
+    /// The places of `kw` and `available_kw`.
+    powers: Option<[usize; 2]>,
 }
 
 /// All that samples are told apart by.
@@ -65,21 +64,28 @@ struct Standing {
 struct Kind {
     columns: Columns,
     is_in_range: bool,
-    cause: Option<Cause>,
 }
 
 impl Kind {
     fn is(&self, other: &Kind) -> bool {
-        are_the_same(&self.columns, &other.columns)
-            && (self.is_in_range, &self.cause) == (other.is_in_range, &other.cause)
+        are_the_same(&self.columns, &other.columns) && self.is_in_range == other.is_in_range
     }
 }
 
 impl Standing {
     fn find_ranges(&mut self, declared: &Declared) {
-        let place_of = |name| self.kind.columns.iter().position(|it| it == name);
+        let place_of = |name: &str| self.kind.columns.iter().position(|it| **it == *name);
         let declared = declared.iter().flat_map(|(names, ranges)| names.iter().zip(ranges.iter()));
         self.ranges = declared.filter_map(|(name, range)| place_of(name).zip(*range)).collect();
+        self.powers = place_of(KW).zip(place_of(AVAILABLE_KW)).map(Into::into);
+    }
+
+    /// If it has both, and they are within their ranges.
+    fn powers(&self) -> Option<[Number; 2]> {
+        let places = self.powers?;
+        let is_sound =
+            |&(place, range): &(usize, Bounds)| !places.contains(&place) || range.contains(self.values[place]);
+        self.ranges.iter().all(is_sound).then(|| places.map(|place| self.values[place]))
     }
 }
 
@@ -122,23 +128,42 @@ impl InputTally {
     /// If the last sample stood too long before this one, nobody knows what happened in between. The last
     /// counted as a reading until it `expired`.
     pub fn add(&mut self, taken: Instant, expired: Instant, columns: &Columns, values: &[Number]) {
+        let stood = self.stand(taken, expired, columns, values);
+        if let Some((withheld, standing)) = self.withheld.as_mut().zip(self.standing.as_ref()) {
+            withheld.take(taken, standing.powers(), stood.filter(|&it| it <= LONGEST_STAND));
+        }
+    }
+
+    /// From now on, this output of its device has this limit.
+    pub fn note_limit(&mut self, now: Instant, output: u32, limit: Option<Limit>) {
+        let stood = self.standing.as_ref().map_or(Duration::ZERO, |it| now - it.since);
+        if let Some(withheld) = &mut self.withheld {
+            withheld.note(output, limit, (now, stood));
+        }
+    }
+
+    /// Says for how long the last sample has counted.
+    fn stand(&mut self, taken: Instant, expired: Instant, columns: &Columns, values: &[Number]) -> Option<Duration> {
         let is_late = expired <= taken;
         self.has_gap |= is_late || self.standing.is_none();
-        if let Some(time) =
-            self.standing.as_ref().map(|it| taken - it.since).filter(|&it| !is_late || it <= LONGEST_STAND)
-        {
+        let stood = self.standing.as_ref().map(|it| taken - it.since).filter(|&it| !is_late || it <= LONGEST_STAND);
+        self.withheld.iter_mut().for_each(|withheld| withheld.settle(stood));
+        if let Some(time) = stood {
             self.count_the_standing(time);
         }
         let (since, values) = (self.counted_until.map_or(taken, |until| taken.max(until)), Values::from_slice(values));
         match &mut self.standing {
-            Some(last) if are_the_same(&last.kind.columns, columns) && last.kind.cause == self.cause => {
+            Some(last) if are_the_same(&last.kind.columns, columns) => {
                 (last.since, last.values) = (since, values);
             }
             standing => {
-                let kind = Kind { columns: columns.clone(), is_in_range: true, cause: self.cause.clone() };
-                standing.insert(Standing { since, values, kind, ranges: SmallVec::new() }).find_ranges(&self.declared);
+                let kind = Kind { columns: columns.clone(), is_in_range: true };
+                standing
+                    .insert(Standing { since, values, kind, ranges: SmallVec::new(), powers: None })
+                    .find_ranges(&self.declared);
             }
         }
+        stood
     }
 
     fn count_the_standing(&mut self, time: Duration) {
@@ -153,17 +178,8 @@ impl InputTally {
     }
 
     /// Adds a run to the period's totals.
-    fn file(&mut self, Kind { columns, is_in_range, cause }: Kind, run: &[Tally]) {
+    fn file(&mut self, Kind { columns, is_in_range }: Kind, run: &[Tally]) {
         let add_to = |tallies: &mut Vec<Tally>| tallies.iter_mut().zip(run).for_each(|(sum, part)| sum.merge(part));
-        if let Some(cause) = cause.filter(|_| is_in_range) {
-            match self.by_cause.iter().position(|it| it.0 == cause && it.1 == columns) {
-                Some(at) => add_to(&mut self.by_cause[at].2),
-                None if self.by_cause.len() < MOST_CAUSES => {
-                    self.by_cause.push_snug((cause, columns.clone(), run.to_vec()));
-                }
-                None => {}
-            }
-        }
         match self.tallies.iter().position(|it| it.0 == columns && it.1 == is_in_range) {
             Some(at) => add_to(&mut self.tallies[at].2),
             None if self.tallies.len() < MOST_SETS_OF_COLUMNS => {
@@ -184,20 +200,9 @@ impl InputTally {
         let life = expires - taken;
         let is_long = |it: &&Standing| (it.since..expires).contains(&now) && life > LONGEST_STAND;
         if let Some(Standing { values, kind, .. }) = self.standing.as_ref().filter(is_long) {
-            self.add(now, expires, &kind.columns.clone(), &values.clone());
+            self.stand(now, expires, &kind.columns.clone(), &values.clone());
             self.counted_until = Some(now);
         }
-    }
-
-    /// What was measured under each cause since the period began. It is nothing if there has been only the present one.
-    pub fn take_spells(&mut self) -> Vec<(Cause, Columns, Spell)> {
-        self.end_the_run();
-        let has_changed = self.by_cause.iter().any(|(cause, ..)| Some(cause) != self.cause.as_ref());
-        let spell = |(cause, columns, tallies): (_, _, Vec<Tally>)| {
-            let means = tallies.iter().filter_map(|it| Some(it.spread()?.mean)).collect();
-            (cause, columns, Spell { input: 0, covered_ms: tallies.first().map_or(0, Tally::ms), means })
-        };
-        self.by_cause.drain(..).filter(|_| has_changed).map(spell).collect()
     }
 
     /// Ends a period, with a summary for each set of columns. That of the reading that it ends with comes last.

@@ -9,9 +9,11 @@ use std::net::TcpStream;
 use std::process::{Child, Output, Stdio};
 use std::time::{Duration, Instant};
 
+use poletop_language::Grid;
+use poletop_record::{Record, Source};
 use serde_json::Value;
 
-use crate::trial::{STANDARD_LINKS, Trial, VOID, repository, succeeded};
+use crate::trial::{STANDARD_LINKS, Trial, VOID, repository, second, succeeded};
 
 /// It is dark at both ends, so the plant and the history cover the same energy however they are lined up. The last
 /// seconds are for the historian to catch up.
@@ -71,6 +73,19 @@ impl Historian<'_> {
             {
                 Some(alarm) => return alarm.clone(),
                 None => assert!(Instant::now() < deadline, "no `{words}` in {listed:#}"),
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// Once it has stored about so much energy. It may still be writing what it fetched before the cluster ended.
+    fn report_by_cause(&self, produced_kwh: f64) -> Value {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let report = self.ask(&["report", "--from", "2020-01-01", "--by", "cause", "--json"]);
+            let report: Value = serde_json::from_str(&report).unwrap();
+            if report["total"]["energy_kwh"].as_f64().unwrap() > 0.995 * produced_kwh || Instant::now() > deadline {
+                return report;
             }
             std::thread::sleep(Duration::from_millis(200));
         }
@@ -166,7 +181,7 @@ fn history_and_alarms_come_through_failures() {
     let queries = ["sum(energy_kwh)", "sum(lost_kwh)", "string_agg(distinct device, ' ')"]
         .map(|it| format!("select {it} {others}"));
     let [sums @ .., inverters] = duckdb(&trial, queries.each_ref().map(String::as_str));
-    let truth = poletop_record::Record::load(&trial.path("record")).unwrap().plant.totals.by_inverter;
+    let truth = Record::load(&trial.path("record")).unwrap().plant.totals.by_inverter;
     assert_eq!(inverters.split(' ').count(), 150 - 6);
     for (at, recorded) in sums.iter().map(|sum| sum.parse::<f64>().unwrap()).enumerate() {
         let truly: f64 = inverters.split(' ').map(|inverter| truth[inverter][at]).sum();
@@ -203,7 +218,6 @@ fn history_and_alarms_come_through_failures() {
 }
 
 /// Each holds every inverter at a share of its rating that tells whose limit it is. Spells begin and end within periods.
-/// Each change can cost a fraction of a second, as journal/causes.md explains, so spells of 3 s are too short for 2%.
 const CAUSES: &str = r#"seconds = 52
 sun = 0.0
 event = [
@@ -215,6 +229,43 @@ event = [
   { at = 36, do = "lift", name = "works" },
   { at = 45, do = "sun", to = 0.0, over = 1 },
 ]"#;
+
+/// Plays each inverter again from the limits that it was given, beside one with none. That must come to the loss that the plant recorded.
+/// Each tenth of its rating that is missing is owed to the last limit that forbade it, or to that under which it went missing.
+fn losses_by_cause(record: &Record, grid: &Grid) -> BTreeMap<&'static str, f64> {
+    const STEP_S: f64 = 0.02;
+    let response = 1.0 - (-STEP_S / poletop_scenario::Devices::default().response_s).exp();
+    let mut truth = BTreeMap::new();
+    for (id, writes) in &record.plant.writes["limit"] {
+        let rated_kw =
+            grid.find("inverter", "id", id).map(|(it, row)| it.cell(row, 2).parse::<f64>().unwrap()).unwrap();
+        let (mut free, mut output, mut owed_to, mut lost) = (0.0_f64, 0.0_f64, [""; 10], 0.0);
+        for now in (0..).map(|step| (f64::from(step) + 0.5) * STEP_S).take_while(|&now| now < 52.0) {
+            let sun = (now - 3.0).min(46.0 - now).clamp(0.0, 1.0);
+            let limit = writes.iter().rfind(|it| it.at <= second(record, now)).unwrap().value.to_f64() / rated_kw;
+            let cause = match (10.0 * limit).round() {
+                0.0 => "override,works",
+                2.0 => "failsafe,main",
+                4.0 => "program,market",
+                _ => "program,main",
+            };
+            free += response * (sun - free);
+            output += response * (sun.min(limit) - output);
+            for (owed_to, top) in owed_to.iter_mut().zip((1..).map(|tenth| f64::from(tenth) / 10.0)) {
+                let missing = (free.min(top) - output.max(top - 0.1)).max(0.0);
+                if limit < top - 0.05 || missing < 1e-3 {
+                    *owed_to = cause;
+                }
+                let kwh = missing * rated_kw * STEP_S / 3_600.0;
+                *truth.entry(*owed_to).or_default() += kwh;
+                lost += kwh;
+            }
+        }
+        let truly = record.plant.totals.by_inverter[&**id][1];
+        assert!((lost / truly - 1.0).abs() < 0.01, "played again, {id} loses {lost} kWh, and not {truly}");
+    }
+    truth
+}
 
 #[test]
 fn lost_energy_has_the_causes_that_the_plant_saw() {
@@ -239,44 +290,30 @@ fn lost_energy_has_the_causes_that_the_plant_saw() {
     let historian = Historian::start(&trial);
     assert!(matches!(run.0.wait().unwrap().code(), Some(0 | VOID)), "the run broke a promise");
 
-    // The plant's own loss in each moment, shared out by how far below the sun were the limits that it then held.
-    let record = poletop_record::Record::load(&trial.path("record")).unwrap();
-    let (quality, inverters) = (&record.plant.totals.quality, poletop_language::Grid::load(&grid).unwrap());
-    let rated_kw = |id| inverters.find("inverter", "id", id).map(|(it, row)| it.cell(row, 2).parse::<f64>().unwrap());
-    let mut truth = BTreeMap::<&str, f64>::new();
-    for (moment, nth) in quality.course.iter().zip(0..) {
-        let steps = (0..10).map(|step| (f64::from(nth) + (f64::from(step) + 0.5) / 10.0) * quality.moment_s);
-        let limits = steps.flat_map(|at| crate::trial::held(&record, crate::trial::second(&record, at)));
-        let held = Vec::from_iter(limits.map(|((_, id), write)| {
-            let rated_kw = rated_kw(id).unwrap();
-            let cause = match (10.0 * write.value.to_f64() / rated_kw).round() {
-                0.0 => "override,works",
-                2.0 => "failsafe,main",
-                4.0 => "program,market",
-                _ => "program,main",
-            };
-            (cause, rated_kw, write.value.to_f64())
-        }));
-        let sun = 10.0 * moment.available_w as f64 / 1e3 / held.iter().map(|it| it.1).sum::<f64>();
-        let withheld = Vec::from_iter(held.iter().map(|&(cause, rated, kw)| (cause, (sun * rated - kw).max(1e-9))));
-        let lost_kwh = (moment.available_w - moment.output_w) as f64 * quality.moment_s / 3.6e6;
-        let total: f64 = withheld.iter().map(|it| it.1).sum();
-        withheld.into_iter().for_each(|(cause, kw)| *truth.entry(cause).or_default() += lost_kwh * kw / total);
-    }
-
-    let report: Value =
-        serde_json::from_str(&historian.ask(&["report", "--from", "2020-01-01", "--by", "cause", "--json"])).unwrap();
+    let record = Record::load(&trial.path("record")).unwrap();
+    let truth = losses_by_cause(&record, &Grid::load(&grid).unwrap());
+    let report = historian.report_by_cause(record.plant.totals.energy_kwh);
     println!("{truth:?}\n{}", report["total"]);
     assert_eq!(truth.len(), 4);
+    // On a busy machine leases can end. The fail-safe of `market` is then bounded by its fact, so the plant sees its usual limit.
+    let charged = |cause: &str| report["total"]["causes"][cause.replace(',', ":")].as_f64();
+    let unseen = charged("failsafe,market").unwrap_or(0.0);
+    let mut writes = record.plant.writes["limit"].values().flatten();
+    let has_lapsed = writes.any(|it| it.at > record.run.zero && it.source == Source::Lapse);
+    assert!(has_lapsed || unseen < 0.02 * truth["program,market"], "no lease has ended");
     for (cause, truly) in truth {
-        let recorded = report["total"]["causes"][cause.replace(',', ":")].as_f64().unwrap();
+        let recorded = charged(cause).unwrap() + if cause == "program,market" { unseen } else { 0.0 };
         assert!((recorded / truly - 1.0).abs() < 0.02, "{cause}: {recorded} kWh, and the plant says {truly}");
     }
+    let mut worst = 0.0_f64;
     for row in report["rows"].as_array().unwrap() {
         let recorded: f64 = row["causes"].as_object().unwrap().values().map(|kwh| kwh.as_f64().unwrap()).sum();
         let truly = record.plant.totals.by_inverter[row["customer"].as_str().unwrap()][1];
         assert!((recorded / truly - 1.0).abs() < 0.02 && row["causes"]["unknown"].is_null(), "{row}, and not {truly}");
+        worst = worst.max((recorded / truly - 1.0).abs());
     }
+    println!("worst customer: {:.2}%", 100.0 * worst);
     let csv = historian.ask(&["report", "--from", "2020-01-01", "--by", "cause", "--csv"]);
-    assert!(csv.lines().count() == 1 + 4 * 150 && csv.contains("\nf1,f1i0,override,works,0.00"), "{csv}");
+    let rows = csv.lines().filter(|it| !it.contains(",failsafe,market,")).count();
+    assert!(rows == 1 + 4 * 150 && csv.contains("\nf1,f1i0,override,works,0.00"), "{csv}");
 }

@@ -18,18 +18,13 @@ impl Causes {
     /// Less than this is rounding.
     const LEAST_KWH: f64 = 1e-9;
 
-    /// Shares the energy out in proportion to these weights.
-    pub fn sharing(kwh: f64, weights: &[(&Cause, f64)]) -> Causes {
-        let (total, mut causes) = (weights.iter().map(|(_, weight)| weight).sum::<f64>(), Causes::default());
-        for &(cause, weight) in weights.iter().filter(|&&(_, weight)| kwh > 0.0 && weight > 0.0) {
-            let key = match cause {
-                Cause::Rules(program) => format!("program:{program}"),
-                Cause::Failsafe(program) => format!("failsafe:{program}"),
-                Cause::Override(name) => format!("override:{name}"),
-            };
-            *causes.0.entry(key).or_default() += kwh * weight / total;
-        }
-        causes
+    pub fn charge(&mut self, cause: &Cause, kwh: f64) {
+        let key = match cause {
+            Cause::Rules(program) => format!("program:{program}"),
+            Cause::Failsafe(program) => format!("failsafe:{program}"),
+            Cause::Override(name) => format!("override:{name}"),
+        };
+        *self.0.entry(key).or_default() += kwh.max(0.0);
     }
 
     pub fn add(&mut self, other: &Causes) {

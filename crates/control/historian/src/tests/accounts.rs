@@ -138,17 +138,17 @@ fn total(change: impl Fn(&mut Page, &mut Period)) -> crate::api::ReportRow {
 
 #[test]
 fn lost_energy_is_shared_by_what_each_cause_withheld_and_the_totals_keep_that() {
-    use poletop_protocol::history::{Cause, CauseSummary, Spell};
+    use poletop_protocol::history::{Cause, CauseSummary};
     // Of a possible 5 kW it makes 4 for 45 s, and then nothing.
-    let under = |cause, covered_ms, kw| CauseSummary {
+    let under = |cause, seconds: f64, kw: f64| CauseSummary {
         outputs: vec![(0, matches!(cause, Cause::Override(_)))],
-        readings: vec![Spell { input: 1, covered_ms, means: [kw, 5.0].map(Number::from_f64).into_iter().collect() }],
+        withheld: vec![(0, Number::from_f64(seconds * (5.0 - kw)))],
         cause,
     };
     let both = |_: &mut Page, period: &mut Period| {
         period.outputs[0].values.least = Number::ZERO;
-        let market = under(Cause::Rules("market".parse().unwrap()), 45_000, 4.0);
-        period.causes = vec![market, under(Cause::Override("stop".into()), 15_000, 0.0)];
+        let market = under(Cause::Rules("market".parse().unwrap()), 45.0, 4.0);
+        period.causes = vec![market, under(Cause::Override("stop".into()), 15.0, 0.0)];
     };
     let (folder, deployed) = (TempDir::new().unwrap(), village());
     let store = store(&folder);
@@ -473,7 +473,8 @@ fn what_an_export_limit_withholds_is_put_down_to_whoever_set_that() {
             let (kw, summary) = (Number::from_f64(kw), &mut period.outputs[output as usize]);
             (summary.output, summary.values, summary.last.0) = (output, Spread { least: kw, mean: kw, most: kw }, kw);
             let cause = Cause::Rules(cause.parse().unwrap());
-            period.causes.push(CauseSummary { cause, outputs: vec![(output, true)], readings: Vec::new() });
+            let withheld = Vec::from_iter((output == 1).then_some((output, Number::from_f64(120.0))));
+            period.causes.push(CauseSummary { cause, outputs: vec![(output, true)], withheld });
         }
     };
     let causes =

@@ -11,6 +11,7 @@ mod host;
 mod layers;
 mod leases;
 mod long_leases;
+mod losses;
 mod moves;
 mod overload;
 mod overrides;

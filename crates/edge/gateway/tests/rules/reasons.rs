@@ -12,7 +12,7 @@ use crate::host::{Plan, device, leased};
 use crate::leases::{long_limited_to, under};
 use crate::rig::{Answer, LEASE, Rig, START, ms, set};
 
-fn ask(rig: &mut Rig, history: Option<(Pace, Cursor)>) -> Report {
+pub fn ask(rig: &mut Rig, history: Option<(Pace, Cursor)>) -> Report {
     rig.say(0, Message::Question(encode(&Query { number: 1, wants_answers: true, steps: Vec::new(), history })));
     postcard::from_bytes::<(u64, Report)>(&rig.hosts[0].replies.pop().unwrap()).unwrap().1
 }

@@ -87,7 +87,7 @@ pub struct Period {
     pub overrides: Vec<OverrideSummary>,
     /// Why outputs were in fail-safe though the rules gave them commands.
     pub held_back: Vec<HeldBackSummary>,
-    /// Each that decided any leased output.
+    /// Each that decided any leased output, or withheld anything.
     pub causes: Vec<CauseSummary>,
 }
 
@@ -107,19 +107,8 @@ pub struct CauseSummary {
     pub cause: Cause,
     /// The outputs that it decided at any moment, by their places in [`Page::outputs`], each with whether it did at the end.
     pub outputs: Vec<(u32, bool)>,
-    /// What was measured while it decided the `limit` of the device that was read. An input is left out if all its samples were
-    /// taken under the cause with which the period ended.
-    pub readings: Vec<Spell>,
-}
-
-/// Some of the samples of one input.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Spell {
-    /// A place in [`Page::inputs`].
-    pub input: u32,
-    pub covered_ms: u32,
-    /// By column.
-    pub means: Values,
+    /// The kW s that its limits have withheld, by the output's place, in order. That includes the climb back from an earlier period's cut.
+    pub withheld: Vec<(u32, Number)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
