@@ -35,6 +35,8 @@ In that last one both servers answered for as long as the cut lasted, since any 
 My first list of faults had only cut machines off one by one, and passed. I added this one after reading the limit in the server's own manual.
 [The server has since been changed](sep2-on-the-cluster.md) to count its hosts. At 3a78e7f6, in a debug build with 1,000 clients, all 22 faults then kept every promise, through 210,000 polls. The load below is from before that change.
 
+After the changes below, a debug build with 2,000 clients kept every promise again, through all 22 faults and 452,000 polls. Those were played as four runs side by side.
+
 The bound on leases is tight enough to judge by. Of 202,617 controls in one run, the nearest ended 43 ms inside it, and the median 1.04 s.
 
 ## 100,000 clients
@@ -59,10 +61,61 @@ reset some thousands of connections, and it took up to another 75 s to recover, 
 [The arithmetic](sep2-server.md#the-roofline) had said 0.95 of a core and 0.9 GB. It left out the gateways. In a profile of 20,000 clients those took 29% of the server's CPU, spread over many functions that walk all of a gateway's devices at each turn.
 The clients' threads took 68%: about 16 points on the curve, and as many in the kernel. A profile of a debug build had misled me first, since its top entries were checks and copies inside the cipher.
 
-- **mimalloc is not used.** It saved about 8% in the two quiet runs, and shortened the rush: 72,000 to 85,000 clients had posted in the first minute, against 43,000 to 49,000. But a gateway counts its memory through the other allocator, and would no longer see it. To try it, call `allocator::prefer_speed()` at the start of the command.
+- **mimalloc was not used at first.** It saved about 8% in the two quiet runs, and shortened the rush: 72,000 to 85,000 clients had posted in the first minute, against 43,000 to 49,000. But a gateway counts its memory through the other allocator, and would no longer see it.
 - Listing the gateways' folder each second checked every key again, which was 2% of the profile. That is gone. The runs with mimalloc had this change too, and it was not timed by itself.
 - Each registration was at first a revision of its own: 2,039 in a minute for 10,000 clients, at 0.85 of a core in the controllers. With saves paced, that is 0.13.
 
+## The rush
+
+Everything here was measured while other work kept the machine's load between 130 and 220. So each CPU time is longer than on a quiet machine, and each latency is an upper bound.
+
+A first visit costs the clients' threads about 1.2 ms, which is two cores at 1,667 visits a second. The gateways took over one more. The profile is flat: the curve is about 15%, the kernel 30%, and glibc 16%, most of it the allocator.
+
+| change, each on top of the last | server's cores while 5,000 register in a minute | gain |
+| --- | --- | --- |
+| none | 0.301 | |
+| A report does not wake its gateway | 0.286 | 5% |
+| A gateway takes its reports once a second, so each second's new sensors cost one save | 0.278 | 3% |
+| mimalloc | 0.243 | 13% |
+
+Those are one run each, side by side, of one release build with a switch for each change. mimalloc also ends the shared counter that each allocation added to, which was not timed apart. The gateways now take the process's resident size for the memory in use, so their guard stays.
+A reading waits up to a second longer, and a clean stop takes what is waiting.
+
+- **My guess was that wake-ups were most of it.** They were not. A gateway reads all its inputs every 270 ms whatever comes, so it had four turns a second anyway, each of which walks 250 devices. That timer belongs to the protocol, and is the next thing to try.
+- **Overload fed itself.** With all 18,000 seats taken, the *oldest* connection was ended, after about 5 s. By then a queued visit took as long, so it was cut short and began again. A connection that asks for something now takes a new seat, so idle ones give way first. That has a test, and was not timed.
+- A hash map for a gateway's failing outputs gained nothing: 7.2% of the profile before and after. The time is in cache misses. It was taken out again.
+
+`load BINARY --settle-s 75 --seconds 60`, with the three changes of the table and without the one to seats. Server, controllers and clients ran at `nice -10` on eight cores, of which other work still took a tenth or more.
+
+| 100,000 clients | server's cores | most memory | p99 of a handshake and request | p99 of a whole poll | |
+| --- | --- | --- | --- | --- | --- |
+| the minute in which they register | 2.98 | 2.69 GB | 2.2 s | 6.3 s | 96,047 registered and 82,087 posted. 7,504 visits were cut short. |
+| the next 75 s | 1.91 | 2.91 GB | 2.0 s | 5.6 s | The server's CPU was back to its steady level after about 10 s. 1,144 were cut short. |
+| the minute after that | 1.67 | 2.91 GB | 22 ms | 44 ms | Every poll was under control. |
+
+Before, on a quiet machine, 43,000 to 49,000 had posted in the first minute, and recovery took 75 s or more. **The rush is shorter, and it still queues.** A registration also waits up to a second for its save, by design.
+
+That is one run. Five more at this size are void, since other work left the server 1.1 to 2.3 of its four cores: one of the old code, three with switches, and one of this code. None caught up while it was watched, and nor did two of 50,000 clients on two cores.
+In this code's, the last minute's p99 was 8.9 s. **So a server with only two cores does not get through such a rush in three minutes,** at least without the change to seats.
+
+## Beside envoy
+
+envoy is the open server of the Australian National University. Its release 1.8.3 was run, since a package that 1.9.0 needs could not be had. Nothing of it is kept here.
+
+It had what its own example has, tuned: nginx for TLS 1.2 with CCM8, with connections kept open behind it; four uvicorn workers with uvloop; and PostgreSQL 15 with 1 GB of buffers and `synchronous_commit` off. Access logs and notifications were off. All shared four cores.
+The clients were the same program as above, on the same terms. Every 140 s one new control for all of them was put straight into the database, which gives the same 1.3 responses for each poll and costs envoy nothing to compute. Each run had 1,000 clients, which joined over two minutes.
+
+| | cores, in each 140 s after they had joined | clients for each core | p99 of a handshake and request |
+| --- | --- | --- | --- |
+| envoy, run 1 | 1.36, 1.27 | 740, 790 | 536 ms, 278 ms |
+| envoy, run 2, at `nice -10` | 1.20, 1.35 | 840, 740 | 85 ms, 84 ms |
+| poletop, 100,000 clients, as above | 1.67, and 0.06 in its controllers | 58,000 | 22 ms |
+
+**That is about 70 times envoy's best,** where the target was ten. Of envoy's time, 85% is Python, 10% the database and 5% nginx. It ran at a third of its capacity, and might do somewhat better when full.
+It also stores every reading and response, where poletop sums them up, and each request by a device's own certificate costs it two queries that an aggregator's would not. poletop's figure includes computing the limits.
+
+A third run is void. nginx passed `location` on in small letters, which the fleet's merged client does not accept. The two above used the fleet of `b5bc20b6`.
+
 ## Not done
 
-envoy was not run, so there is no figure for ten times its clients for each core. The load has no aggregators, subscriptions or faults, and the record has no stop, no schedule and no wrong clock.
+The load has no aggregators, subscriptions, historian or faults, and the record has no stop, no schedule and no wrong clock. No load ran for the hour in which gateways' history fills.

@@ -27,7 +27,7 @@ maker that nobody listed gets nothing, not even a finished handshake. The cost i
 - One function leads from a client to a device. Another's device gives the same 404 as one that does not exist. Two things do leak: that an LFDI is registered, if the owner would otherwise have accepted it, and that a meter's mRID is taken, since S-ALL-05 needs those to be unique across clients.
 - A head may have 8 KiB and a body 64 KiB. A handshake, a request or a silence may take 8 s, however its bytes drip in.
 - Each client has an allowance of requests that grows with its devices, and a refusal for that waits a second.
-- When all 18,000 connections are taken, whoever has the most loses its oldest. At first I had unfinished handshakes give way before clients. With every seat held by an idle client, each handshake then ended the one before it.
+- When all 18,000 connections are taken, whoever has the most loses its oldest, and [one that is in use counts as new](sep2-at-the-clients.md#the-rush). At first I had unfinished handshakes give way before clients. With every seat held by an idle client, each handshake then ended the one before it.
 - Nothing limits the rate of handshakes, each of which costs a key and a signature before the client has proved anything.
 - libFuzzer ran everything behind HTTP for seven minutes, 809,208 inputs, and found nothing. It was the target `sep2`, built by itself and not by `scripts/fuzz`.
 

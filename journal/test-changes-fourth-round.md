@@ -212,6 +212,7 @@ Each of these was read by someone who did not write it.
 | The test of a server with no keeper knows a later control by its `creationTime`, and not by its start. | Yes. Under that test's terms the two were equal. |
 | The check with `py20305` asserts again on its response, readings, status, settings and capability. | Stricter than before the stand-in went, since it checks their values. It waits for each, and none can be undone. The response is the one to the stop's control. |
 | The story of an unread input waits 30 s for its row, and not 5. | Yes. It is now `fixed`, and before the fix the row never came. |
+| The test of a restarted server stops it as soon as the reading is posted, and not once that is in force. | Stricter. The reading may still be waiting for its gateway. |
 | The tests' client and the fleet's share their TLS and HTTP. | Yes. The tests' requests gain `Accept` and `Content-Type`. |
 
 ## The last check of the promises
