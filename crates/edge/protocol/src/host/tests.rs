@@ -448,7 +448,7 @@ fn known_issue_an_answer_that_is_at_last_proved_to_be_in_order_is_sent_at_once()
     (0..2).for_each(|place| rig.hear(place, 1));
     let mut sent = |id, is_behind| {
         let mut answer = Frame::empty(id, oldest);
-        answer.proofs.push(Proof { is_behind, ..Proof::of_a_gateway(at, None) });
+        answer.proofs = [Proof { is_behind, ..Proof::of_a_gateway(at, None) }].into();
         rig.out.notes.clear();
         rig.host.offer(std::iter::repeat(Some(Arc::new(answer))), false, rig.out.now);
         rig.wait(TICK * 2);
