@@ -159,3 +159,15 @@ fn main_alone_gives_its_failsafe_where_it_abstains() {
     let values = Vec::from_iter(outcome.record.plant.writes["limit"]["f1i1"].iter().map(|it| it.value.to_f64()));
     assert!(values.contains(&0.0) && values.iter().all(|it| [0.0, 1.0].contains(it)), "{values:?}");
 }
+
+/// With no cap each inverter is a scope, so the old plan lacks no gateway and the new one does.
+#[test]
+fn a_cap_that_is_put_is_in_force_within_two_seconds_though_a_gateway_is_dark() {
+    let mut stage = Stage::village("curtail-tolerant", 7.0).attached(poletop_language::Attachment::Standard);
+    stage.0.beside = vec![team("cap")];
+    let stage = crate::field::with_fault(stage, 0.5, crate::stage::CUT, 6.5).ask(2.0, put("cap", &[("kw", "0")]));
+    let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    let capped = outcome.writes("limit", "f3i0").find(|it| it.source == Source::Rule && it.value < kw(0.5));
+    let took = outcome.seconds(capped.unwrap().at) - 2.0;
+    assert!(took < 2.0, "it took {took} s");
+}

@@ -192,10 +192,18 @@ impl Port {
         offer.is_premature.then_some(Wait { needs_readings_after: Some(now), ..Wait::because(Reason::TimerRestarting) })
     }
 
+    /// Whether its plan abstains, and a newer one gives a value that lacks no living gateway. Nothing is then worth waiting for.
+    fn only_gains_by(&self, Offer { command, grant, is_whole, .. }: &Offer) -> bool {
+        self.abstains() && self.basis.revision < grant.revision && *is_whole && command.setpoint().is_some()
+    }
+
     /// An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
     /// command lacks their readings it waits even beyond that, since they may only be on another plan.
     fn stays_with_an_older_plan(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let Offer { grant, deadline, .. } = *offer;
+        if self.only_gains_by(offer) {
+            return None;
+        }
         let last_call = deadline - LAST_CALL;
         let is_early = now < if offer.distrusted.is_some() { deadline } else { last_call };
         if offer.is_being_delivered && self.basis.revision < grant.revision && is_early {
@@ -232,7 +240,7 @@ impl Port {
     /// A gateway that has just been given up may yet be heard, so what changes for want of it waits while the lease lasts.
     /// No news moves the output meanwhile, so that is for 2 s at most.
     fn hopes_for_a_gateway(&self, offer: &Offer, now: Instant) -> Option<Wait> {
-        let is_short = self.is_short(&offer.grant);
+        let is_short = self.is_short(&offer.grant) && !self.only_gains_by(offer);
         let until = if offer.command == Command::Failsafe && (is_short || !offer.is_whole) {
             self.served_until() - BLINK
         } else if is_short && offer.is_partial && self.is_changed_by(offer.kind, &offer.command, now) {
