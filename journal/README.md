@@ -196,6 +196,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Fuzzing the remaining decoders](fuzzing.md) | Yes |
 | [The promises, as an outsider listed them](../testbed/checks/outside/promises.md) | Yes |
 | [The outside check](outside-check.md) | Yes |
+| [One rig for every check on real processes](one-rig.md) | Yes |
 | [The last check of the promises](the-last-check-of-the-promises.md) | A record |
 | [Six independent checks, and the one that replaced them](independent-checks.md) | A record |
 | [Breaking the fixes of W1 to W25](breaking-the-fixes.md) | A record |

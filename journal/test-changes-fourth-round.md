@@ -247,3 +247,11 @@ Their author wrote the next rows. [The journal](causes.md#the-choice) has the re
 | `lost_energy_has_the_causes_that_the_plant_saw` has a new truth for each cause. | **The meaning has changed:** a climb counts for its cut, and not for what follows. The scenario and the 2% are the same, and each customer is still held to the plant's own figure. |
 | It waits until the historian has stored what it fetched. It counts a fail-safe of `market` with that program, if a lease has ended or it is under 2%. | That fail-safe has the same value, so the plant cannot tell them apart. Any at all used to fail the test, so **it now allows a little.** |
 | Two tests in `accounts.rs` give what each cause withheld, where they gave readings. | They expect the same. The gateway's `losses.rs` now tests the sharing. |
+## One rig
+
+| change | as strict? |
+| --- | --- |
+| Every check on real processes moved to [one rig](one-rig.md). | Yes. No schedule, bound, seed or judge changed. The black box now fails if any node has died unasked at each kill, and not only the one that it kills. |
+| Two stories of an early plan's fail-safe share their set-up and their verdict. | Yes. Their steps are the same. |
+| The stories that make a thousand saves give each 60 s. | Yes. Those saves only set the scene, and one that timed out made its story void. |
+| The program of `bad-luck`'s `envelope_` cases says `take min`, and its file with pandas' index is saved with `--ignore ''`. | Yes for the first, which gives the same values. The second is weaker: [such a column is now refused](ignored-columns.md) unless it is named. |

@@ -152,6 +152,7 @@ Mostly in `controller`, `gateway` and `keeper`.
 - [A rollback or restore to before new addresses strands an area's gateways](rollback-or-restore-past-new-addresses-strands-an-areas-gateways.md)
 - [A stream of saves kept twenty plans at work](saves-keep-twenty-plans-at-work.md)
 - [A schedule after a fact lapses healthy leases](schedule-after-a-fact-lapses-healthy-leases.md)
+- [A dead first host delayed a new plan, and healthy leases lapsed](a-dead-first-host-delays-a-new-plan.md)
 - [The first delay of a deploy multiplied its traffic](the-first-delay-of-a-deploy-multiplied-its-traffic.md)
 - [Under a long lease, a fault kept a new plan from answering by its deadline](a-long-lease-hid-a-fault-from-a-change-of-plan.md)
 - [One program took the readings that a gateway had sent for another](one-program-took-anothers-readings.md)

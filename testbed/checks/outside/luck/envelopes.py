@@ -11,7 +11,7 @@ from .bench import KEEPERS, POLES, Bench, Case, Client, Findings, Readings, need
 PROGRAM = """table bus(id; controller) at controller.
 table inverter(id; bus) at bus.
 schedule envelope(inverter; kw: 0..1000, kvar: number) at inverter optional.
-output limit(inverter; kw: number) at inverter.
+output limit(inverter; kw: number) at inverter take min.
 output total(bus; kw: number) at bus.
 failsafe limit(I, -1) if inverter(I, _).
 failsafe total(B, -1) if bus(B, _).
@@ -88,7 +88,7 @@ def files(poletop: str) -> Findings:
         "an Australian's": (row("22/06/2030 3:00:00 am", "22/06/2030 3:05:00 am"), "--zone Australia/Brisbane"),
         "the year first, with slashes": (row("2030/06/21 12:00:00", "2030/06/21 12:05:00"), zone),
         "pandas'": (row("2030-06-21 12:00:00-05:00", "2030-06-21 12:05:00-05:00"), ""),
-        "pandas', with its index": (b"," + plain.replace(b"\ni0", b"\n0,i0"), zone),
+        "pandas', with its index": (b"," + plain.replace(b"\ni0", b"\n0,i0"), f"{zone} --ignore ''"),
         "JavaScript's": (row("2030-06-21T17:00:00.000Z", "2030-06-21T17:05:00.000Z"), ""),
         "PostgreSQL's": (row("2030-06-21 12:00:00-05", "2030-06-21 12:05:00-05"), ""),
         "SQL Server's": (row("2030-06-21 12:00:00.0000000 -05:00", "2030-06-21 12:05:00.0000000 -05:00"), ""),

@@ -34,8 +34,9 @@ limit(I, 1) if trip(I, X), X > 0.5.
 
 
 def save_many(cluster: Cluster, count: int) -> None:
+    """A busy machine can make one of so many miss the usual timeout."""
     with ThreadPoolExecutor(6) as pool:
-        list(pool.map(lambda n: cluster.must(f"put cap inverter=i2 kw={n} --no-wait"), range(count)))
+        list(pool.map(lambda n: cluster.must(f"put cap inverter=i2 kw={n} --no-wait --timeout 60s"), range(count)))
 
 
 def trust_clocks(cluster: Cluster, *gateways: str) -> None:
