@@ -54,6 +54,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [Silence, derived from the rules](bands.md) | In part: see [news-and-bytes](news-and-bytes.md) |
 | [Keepalives in place of check-ins](keepalives.md) | Yes |
 | [A declared lease and pace, at the edge](declared-leases.md) | Yes |
+| [A month at a long lease](a-month-at-a-long-lease.md) | A record |
 | [Paths that carry only 576 bytes](narrow-paths.md) | Yes |
 | [Short headers](short-headers.md) | Yes |
 | [Saying that a node speaks another protocol](another-protocol.md) | Yes |
@@ -83,6 +84,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [A write is decided by one pure function of claims](claims.md) | Yes |
 | [Programs meet only at the gateway](programs-apart.md) | Yes |
+| [Why a cap that is put is late](a-cap-that-is-put.md) | Its cure is a patch |
 | [What a gateway believes, and how its versions survive](gateway-versions.md) | In part: see [boot-records](boot-records.md) |
 | [Stamps: which copy of a `kept` row is the later](stamps.md) | Yes |
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |

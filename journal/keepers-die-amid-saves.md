@@ -36,4 +36,4 @@ One of those last five was traced to the gateway. It keeps four manifests that i
 
 A plan's rows go out as it is delivered, and are slower than it. If every keeper dies in the few tenths of a second between its beginning and their arrival, its outputs can rise no further, and fail safe when they should.
 To close that, a change would have to wait for word of its bundles before it begins, which would cost every such change a round trip or more. It has a test that is expected to fail.
-A plan with another tree, as after some deploys, still waits for rows that it is owed. The real episode was not played again.
+A plan with another tree, as after some deploys, still waits for rows that it is owed. The real episode was played once more, on a machine so busy that the run was void.
