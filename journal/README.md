@@ -84,7 +84,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [A write is decided by one pure function of claims](claims.md) | Yes |
 | [Programs meet only at the gateway](programs-apart.md) | Yes |
-| [Why a cap that is put is late](a-cap-that-is-put.md) | Its cure is a patch |
+| [Why a cap that is put was late](a-cap-that-is-put.md) | Yes |
 | [What a gateway believes, and how its versions survive](gateway-versions.md) | In part: see [boot-records](boot-records.md) |
 | [Stamps: which copy of a `kept` row is the later](stamps.md) | Yes |
 | [Why versions went back, and what a restarted gateway now waits for](boot-records.md) | Yes |

@@ -1,4 +1,4 @@
-# Why a cap that is put is late
+# Why a cap that is put was late
 
 **The problem.** A cap that is put was to be in force within 2 s, and [took 2.1 to 2.6 s](programs-apart.md#a-cap-on-the-whole-grid) at 99% of the inverters. The guess was that [the areas begin in turn](areas-begin-in-turn.md).
 
@@ -12,7 +12,7 @@
 The turns do not show, since a scope that spans areas begins together. With no cap, each inverter is a scope of its own, whose plan lacks no gateway. The new plan's tree lacks whichever gateways are dark.
 An output stays with a plan that covers more gateways until the deadline, and a value that may be for want of a gateway waits as long. In the gateway that was traced, a whole answer had come 1.1 s after the put.
 
-**The cure, which is not in the tree.** Neither wait applies if the old plan abstains, and the new one gives a value that lacks no living gateway. It is [a patch](a-cap-that-is-put.patch) of eight lines, with a test.
+**The cure.** Neither wait applies if the old plan abstains, and the new one gives a value that lacks no living gateway. Its test is `a_cap_that_is_put_is_in_force_within_two_seconds_though_a_gateway_is_dark`.
 In the village with one gateway dark, the cap took 3.8 s with only the first wait removed, and under 2 s with both. The tests of several programs and twenty of their seeds passed with it.
 
-It came too late for a whole round of the fault tests, and redraws those in which a program abstains. It was not measured on 100 controllers. **So the target is still missed.**
+It has not been measured on 100 controllers or more, so the target is not shown to be met there.
