@@ -228,6 +228,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | --- | --- |
 | [Generating Lakeshore](lakeshore.md) | Yes |
 | [Timing any program](timing-any-program.md) | Yes |
+| [Timing the interfaces](timing-the-interfaces.md) | Yes |
 | [Measuring a bad day](measuring-a-bad-day.md) | Yes |
 | [The plant: physics, determinism and lag](plant.md) | In part: see [plant-with-gateways](plant-with-gateways.md) |
 | [The plant's process, with a real gateway for each bus](plant-with-gateways.md) | Yes |

@@ -67,3 +67,29 @@ These grids are small, and so are the merit order's 400 outputs that should move
 ### What timing costs
 
 Where few readings change it adds little. With noise under a total, on 1,200 inverters for 10 s, a budget of ten million device-runs made the whole simulation take 45 CPU-seconds in a development build, and dated episodes to 4 ms. The budget is now four million.
+
+## The figures of `b5bc20b6`
+
+They were made in the same way and at the same size, with the new seeds 7311, 7312 and 7313. No run was void, and no promise was broken. Figures that miss their target are in bold.
+
+| | `merit-order` | `homes` | `one-signal` | target |
+| --- | --- | --- | --- | --- |
+| within 1 s, by devices, % | **98.0; 99.1; 98.1** | 99.97; **99.85; 99.80** | **95.7**; 100; **96.6** | 99.9 |
+| the same in the worst phase | **91.4; 96.0; 90.2** | 99.8; 99.3; 99.0 | **67.0**; 100; **88.6** | 99 |
+| p99, ms | **1,091; 977; 1,096** | **843; 900; 919** | **1,024; 840; 1,469** | 800 |
+| in fail-safe, % | 0.007; **0.057**; 0.005 | **0.15; 0.14; 0.23** | 0; 0; **23.7** | 0.02 |
+| a gateway, B/s | 704; 769; 834 | **1,018; 1,085; 1,079** | **2,248; 2,205; 2,120** | 1,000 |
+| the busiest board, kB/s | 63; 82; 53 | **233; 255; 290** | 94; 117; 106 | 200 |
+
+No run meets all six. Beside the first figures, which have other seeds, bytes are mostly lower and the merit order fails safe less. Times are no better, and the homes fail safe far more.
+Only the dark gateway below was traced in a record. The other causes are as far as the phases show them.
+
+- **`merit-order`.** All 22 late devices are in the phase of changes, and in each run the slowest began about 1.1 s after the deploy. A reading waits for the revision that is spreading.
+  The other phases are wholly within 1 s, though one has a p99 of 977 ms. The second run's fail-safe is all in the phase of faults, where it is 0.28%.
+- **`homes`.** The p99 is over 800 ms in every ordinary phase too, with a median of 0 to 43 ms. That fits the street's timer on slow meters, as before.
+  Every miss and all the fail-safe come while gateways restart: 0.7 to 1.2% of that phase. It was at most 0.002% of a run. My guess is `e80a72cd`, since which a timer is missing after a fault,
+  so that a restarted home's battery waits for its count. The two were not run on one seed.
+- **`one-signal`.** The median is 600 to 740 ms, so there is little room, and a run has only 21 to 30 episodes. The first run's 391 late devices are all in one ordinary phase, whose slowest took 1,023 ms.
+  The third's 225 are in the phase in which a region is cut off. Every signal moves every battery, which is what costs a gateway over twice the target.
+- **The 23.7%.** The one gateway that reads the signal was dark for the first 15.5 s. The program requires that reading, so the whole fleet rightly failed safe, and it was back 0.8 s after the gateway.
+  The measure counts a device as one that could be served if its own gateway could. So the figure stands, but it is the price of having a single sensor on cellular.

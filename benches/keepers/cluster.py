@@ -164,7 +164,13 @@ class Cluster:
 
         return wait_until(is_settled, time.monotonic() + limit_s)
 
-    def stop(self) -> None:
+    def pids(self) -> list[int]:
+        return [it.pid for it in self._keepers.processes.values()]
+
+    def stop_watching(self) -> None:
         self._stopping.set()
+
+    def stop(self) -> None:
+        self.stop_watching()
         self.depots.stop()
         self.kill(KEEPERS)

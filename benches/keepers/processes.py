@@ -33,14 +33,18 @@ def wait_until(is_so: Callable[[], bool], deadline: float) -> bool:
     return True
 
 
+def children_of(pid: int) -> list[int]:
+    return [int(child) for it in Path(f"/proc/{pid}/task").glob("*/children") for child in it.read_text().split()]
+
+
 def resident_bytes(pid: int) -> int:
     """With its children, which for a keeper are its compilers. A process that has just ended has none."""
     try:
         pages = int(Path(f"/proc/{pid}/statm").read_text().split()[1])
-        children = [child for it in Path(f"/proc/{pid}/task").glob("*/children") for child in it.read_text().split()]
+        children = children_of(pid)
     except (FileNotFoundError, ProcessLookupError):
         return 0
-    return pages * os.sysconf("SC_PAGE_SIZE") + sum(resident_bytes(int(child)) for child in children)
+    return pages * os.sysconf("SC_PAGE_SIZE") + sum(map(resident_bytes, children))
 
 
 class Depots:
