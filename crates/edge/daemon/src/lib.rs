@@ -32,7 +32,7 @@ pub use totals::Totals;
 pub use traces::TraceFile;
 pub use watchdog::Watchdog;
 
-/// As in `0.1.0+1a2b3c4d`. Only a release that was built from git has the commit.
+/// As in `0.6.0+1a2b3c4d`. Only a release that was built from git has the commit.
 pub const BUILD: &str = env!("POLETOP_BUILD");
 
 /// Changes whenever nodes of two builds could no longer understand each other. Both kinds of handshake depend on it.
