@@ -118,8 +118,9 @@ impl Claims {
                         // A start with no permit has merged its programs' fail-safes, and only this one's is judged here.
                         let beside = || events.clone().filter(|it| it.at == write.at);
                         let is_merged = !was_made_by_it(&write) && beside().any(|it| it.is_behind_the_lapse(write));
-                        let own = beside().filter(|it| is_merged && it.program == *name).filter_map(Event::failsafe);
-                        log.add_own(Write { value: own.last().unwrap_or(write.value), ..*write });
+                        let mut own =
+                            beside().filter(|it| is_merged && it.program == *name).filter_map(Event::failsafe);
+                        log.add_own(Write { value: own.next_back().unwrap_or(write.value), ..*write });
                     } else if log.claimed.is_some_and(|(start, _)| last_heard[&start] < write.at) {
                         log.end_an_earlier_starts_claim(write.version, write.at);
                         // The device has reverted, and no gateway is left to renew the claim.
