@@ -366,7 +366,7 @@ impl Caller {
     fn time_of(&self, timer: Timer, service: Service, now: Instant) -> Option<Instant> {
         let answer = service.answer.filter(|answer| now - answer.oldest < self.schedule.lease);
         let listens_until = self.listens_until(service.rhythm);
-        let affordable = self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
+        let affordable = || self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
         let (from, until) = match timer {
             Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
             Timer::Renewal if self.is_back_with_a_twin(service.better_twin_heard, service.rhythm, now) => return None,
@@ -388,7 +388,7 @@ impl Caller {
             }
             Timer::Reminder => {
                 let held = service.held.filter(|held| held.host == self.node)?;
-                ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable), self.chosen_until)
+                ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable()), self.chosen_until)
             }
             // Its frame is only late, and would be later for each host's call and each reply.
             Timer::Call if self.is_queued && self.schedule.is_overloaded() => return None,
@@ -398,7 +398,7 @@ impl Caller {
                 let left_until =
                     if is_left_to_a_twin { service.better_twin_heard + PATIENCE } else { Instant::LONG_AGO };
                 let next =
-                    service.is_needed.then(|| self.overdue_from(service, now).max(affordable).max(left_until))?;
+                    service.is_needed.then(|| self.overdue_from(service, now).max(affordable()).max(left_until))?;
                 (next.min(self.last_call(service, now)), Instant::NEVER)
             }
         };
