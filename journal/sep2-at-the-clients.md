@@ -67,7 +67,7 @@ The clients' threads took 68%: about 16 points on the curve, and as many in the 
 
 ## The rush
 
-Everything here was measured while other work kept the machine's load between 130 and 220. So each CPU time is longer than on a quiet machine, and each latency is an upper bound.
+Everything here was measured while other work kept the machine's load at 75 or more, and mostly near 180. So each CPU time is longer than on a quiet machine, and each latency is an upper bound.
 
 A first visit costs the clients' threads about 1.2 ms, which is two cores at 1,667 visits a second. The gateways took over one more. The profile is flat: the curve is about 15%, the kernel 30%, and glibc 16%, most of it the allocator.
 
@@ -97,6 +97,17 @@ Before, on a quiet machine, 43,000 to 49,000 had posted in the first minute, and
 
 That is one run. Five more at this size are void, since other work left the server 1.1 to 2.3 of its four cores: one of the old code, three with switches, and one of this code. None caught up while it was watched, and nor did two of 50,000 clients on two cores.
 In this code's, the last minute's p99 was 8.9 s. **So a server with only two cores does not get through such a rush in three minutes,** at least without the change to seats.
+
+The final code then ran three times at ordinary priority, on eight cores that the whole test suite was using too, with a load of 75 to 160.
+
+| run | cores in the first minute | registered in it | visits that failed, in all | last minute: cores | most memory | p99 of a handshake and request | every poll under control |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3.23 | 82,172 | 29,308 | 1.66 | 2.94 GB | **198 ms** | yes |
+| 2 | 2.89 | 81,828 | 40,340 | 1.73 | 2.92 GB | **245 ms** | **no:** 485 had only just come under control |
+| 3 | 2.67 | 69,345 | 61,935 | 2.02 | 2.94 GB | **234 ms** | **no:** 3,112 |
+
+**All three miss the 50 ms, and two fail the check.** Over half of the failed visits, and a third in run 2, were the fleet's own, which ran out of its 20,000 files. None failed in a last minute. The server never had its four cores, and the clients' own waits count in each latency.
+That is the likely cause, since the steady CPU is the same as in the run at 22 ms. But these runs cannot show it, nor that the change to seats helps at this size. **The final code has not been measured on a quiet machine.**
 
 ## Beside envoy
 
