@@ -289,6 +289,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 
 - [The keepers hold programs by name, and a key can be limited to some](programs-by-name.md)
 - [Lost energy has a cause](causes.md)
+- [Timing the history's questions](timing-the-history.md)
 - [The areas begin a change in turn](areas-begin-in-turn.md)
 - [Choosing between two logs that have diverged](diverged-logs.md)
 - [How a gateway knows that a cut has no older reading](no-older-cut.md)

@@ -45,7 +45,7 @@ So the option that was refused at first was right. A cap is not linear, and cann
 | Spells of 3 s, labels | -1.29 to 5.67% | -2.87 to 0.58% | -3.70 to 2.27% | -2.15 to 0.20% | 10 of 16 |
 | Spells of 3 s, an even sun* | -0.21 to 0.23% | -0.35 to -0.16% | -0.16 to 0.26% | -0.20 to 0.09% | 0 of 16 |
 
-Forty of those 45 ran ten at a time on four cores, beside eight busy loops at nice 19, at a load of about 200. The worst customer was off by 0.12%. **Spells of 3 s pass,** though they were played only before sags were counted.
+Forty of those 45 ran ten at a time on four cores, beside eight busy loops at nice 19, at a load of about 200. The worst customer was off by 0.12%. `history_and_alarms_come_through_failures` passed 45 runs of 45, forty of them under such a load, with its loss within 0.15% of a bound of 1%. **Spells of 3 s pass,** though they were played only before sags were counted.
 
 **The test's truth has changed.** It gave the climb after a stop to `market`, whose limit was too high to cause it. It now plays each inverter again from the plant's record of writes, beside one with no limit,
 checks that against the plant's own total, and gives a climb to its cut. Each customer is still held to the plant's own figure. The rows with labels are against the old truth.
