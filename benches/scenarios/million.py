@@ -90,16 +90,16 @@ def million_day_2s(scenario: Scenario) -> None:
 
 @listed
 def million_field(scenario: Scenario) -> None:
-    """Episodes on standard links beside that cap. After them come the changes, and then the cap binds for a minute."""
+    """Episodes on standard links beside that cap. After them come the changes, and then the cap binds for a while."""
     cap_beside(scenario, LONG_LEASE)
     scenario.put_in_the_field()
     add_episodes(scenario, PERIOD_S, STEP_S)
     at = scenario.last_moment() + 5
     add_changes(scenario, at)
     sunlit_kw = scenario.sun * sum(feeder.fleet_kw for feeder in scenario.grid.feeders)
-    scenario.add(at + 60, "put", relation="cap", row={"kw": round(0.7 * sunlit_kw)})
-    scenario.add(at + 120, "put", relation="cap", row={"kw": NO_CAP_KW})
-    scenario.seconds, scenario.freeze_s = at + 150, FREEZE_S
+    scenario.add(at + 42, "put", relation="cap", row={"kw": round(0.7 * sunlit_kw)})
+    scenario.add(at + 72, "put", relation="cap", row={"kw": NO_CAP_KW})
+    scenario.seconds, scenario.freeze_s = at + 104, FREEZE_S
 
 
 @listed

@@ -1,9 +1,16 @@
 //! Joins the records that several machines kept of one run.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
+use poletop_scenario::within;
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Record, Run};
+use crate::{PlantRecord, Record, Run, Saved};
+
+/// The reference runs quickly enough on the whole of such a grid, whose columns may then be named in any way.
+const MOST_ROWS_KEPT: usize = 20_000;
 
 /// Which machine's part of a run a record is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,13 +47,28 @@ impl Record {
         Ok(whole)
     }
 
-    /// The whole run in outline, with the devices of this one machine. It stays marked as that machine's share.
+    /// The whole run's requests, faults and controllers, with the plant of this one machine and the part of the grid that it has.
+    /// It stays marked as that machine's share.
     pub fn among(self, outlines: Vec<Record>) -> Result<Record> {
-        let share = self.run.share;
+        let (share, controllers) = (self.run.share, self.controllers_of_its_areas());
         let others = outlines.into_iter().filter(|outline| outline.run.share != share);
+        let others = others.map(|outline| Record { plant: PlantRecord::default(), ..outline });
         let mut whole = Record::merge(others.chain([self]).collect())?;
         whole.run.share = share;
+        let narrow = |saved: &mut Saved| saved.grid = within(&saved.grid, "controller", &controllers);
+        whole
+            .revisions
+            .values_mut()
+            .filter(|saved| saved.grid.row_count() > MOST_ROWS_KEPT)
+            .par_bridge()
+            .for_each(narrow);
         Ok(whole)
+    }
+
+    /// Of the areas that it has gateways in.
+    pub(crate) fn controllers_of_its_areas(&self) -> BTreeSet<String> {
+        let areas = BTreeSet::from_iter(self.plant.field.areas.values().flatten().map(|area| &**area));
+        self.run.roster.0.iter().filter(|it| areas.contains(&*it.area)).map(|it| it.name.clone()).collect()
     }
 
     /// The operator's requests, and so the revisions, are the first machine's alone. So is the keepers' history:

@@ -127,6 +127,7 @@ fn on_disk_the_faults_and_traces_of_gateways_join_those_of_controllers() {
     let back = Record::load(folder.path()).unwrap();
     assert_eq!(back.all_faults(), [&fault(3.0, "bus/b"), &fault(4.0, "q")]);
     assert!(back.all_traces().eq(&record.plant.traces));
+    assert_eq!(back.plant.traces, record.plant.traces, "the claims of several programs would go unchecked");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use poletop_edge::Config;
@@ -13,6 +14,10 @@ use tempfile::TempDir;
 
 use crate::Options;
 use crate::placement::Placement;
+
+/// The limits of keepers that have machines of their own. A million inverters need over the usual 25 s and 4 GB.
+pub const LONG_COMPILE: Duration = Duration::from_secs(120);
+const LARGE_COMPILE_MB: u32 = 16_000;
 
 pub struct Cluster {
     pub layout: Layout,
@@ -74,19 +79,22 @@ impl Cluster {
         let could_be_keeper =
             deployment.membership.members.iter().map(|member| member.role == Role::Substation).collect();
         let mut cluster = Cluster { layout, roster, addresses, could_be_keeper, disks, temporary, lent_profile: None };
-        cluster.arrange(placement)?;
+        cluster.arrange(placement, options.has_keepers_apart())?;
         cluster.lent_profile =
             options.profile.as_deref().map(|path| LentProfile::new(path, &cluster.profile()?)).transpose()?;
         Ok(cluster)
     }
 
-    fn arrange(&self, placement: &Placement) -> Result<()> {
+    fn arrange(&self, placement: &Placement, is_large: bool) -> Result<()> {
         for folder in [self.traces(), self.scratch()] {
             fs::create_dir_all(folder)?;
         }
         for controller in placement.controllers_here() {
             let path = self.layout.config(self.name(controller));
-            Config { data: self.disk(controller), ..Config::load(&path)? }.save(&path)?;
+            let (compile_deadline_s, compile_memory_mb) =
+                is_large.then_some((LONG_COMPILE.as_secs() as u32, LARGE_COMPILE_MB)).unzip();
+            let data = self.disk(controller);
+            Config { data, compile_deadline_s, compile_memory_mb, ..Config::load(&path)? }.save(&path)?;
         }
         Ok(())
     }

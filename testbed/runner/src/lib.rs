@@ -25,7 +25,9 @@ mod wall_clock;
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 pub use gateways::{controller_addresses, start_gateways};
 pub use machines::Machines;
@@ -67,6 +69,10 @@ pub struct Options {
 }
 
 impl Options {
+    fn has_keepers_apart(&self) -> bool {
+        self.share.as_ref().is_some_and(|share| share.keepers_apart)
+    }
+
     /// A pole runs the `poletop-edge` that was built beside `poletop`. If there is none, `poletop` does as well.
     fn daemon(&self, could_be_keeper: bool) -> PathBuf {
         let edge = self.poletop.with_file_name("poletop-edge");
@@ -82,10 +88,16 @@ pub struct Share {
     pub machines: Vec<IpAddr>,
     /// This many machines, from the first, have the plant and no controllers. With 0, each has whole areas.
     pub plants: usize,
+    /// Each machine's feeders are shared among this many plant processes. Otherwise a process has whole areas.
+    pub shards: Option<NonZeroUsize>,
     /// This many machines, from the last, have neither plant nor controllers.
     pub spare: usize,
-    /// The plant's time 0, in seconds since 1970. Second 0 is always 20 s later.
+    /// Each keeper has one of the last machines to itself, with room to compile a large grid.
+    pub keepers_apart: bool,
+    /// The plant's time 0, in seconds since 1970.
     pub start: u64,
+    /// Second 0 is always 20 s after that, and this much more.
+    pub wait: Duration,
     /// The `authority.key` of `poletop init`, the same on every machine.
     pub authority: PathBuf,
 }

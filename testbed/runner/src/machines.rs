@@ -1,7 +1,9 @@
 //! How a command line names this machine's share of a run.
 
 use std::net::IpAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use crate::Share;
 
@@ -25,10 +27,20 @@ pub struct Machines {
     /// machine has whole areas, with their plant]
     #[arg(long, value_name = "N")]
     plants: Option<usize>,
+    /// Share each machine's feeders among N plant processes, for areas too large for one. Every device must be on a feeder
+    #[arg(long, value_name = "N")]
+    shards: Option<NonZeroUsize>,
+    /// The last machines have one keeper each and nothing else, and the keepers' limits are raised for a large grid
+    #[arg(long)]
+    keepers_apart: bool,
+    /// Second 0 comes this much later than usual, to leave time for a large grid's first deploys
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u16>,
 }
 
 impl From<Machines> for Share {
-    fn from(Machines { machine, of, start, authority, plants }: Machines) -> Share {
-        Share { machine, machines: of, plants: plants.unwrap_or(0), spare: 0, start: start.into(), authority }
+    fn from(Machines { machine, of, start, authority, plants, shards, keepers_apart, wait }: Machines) -> Share {
+        let (plants, wait) = (plants.unwrap_or(0), Duration::from_secs(wait.unwrap_or(0).into()));
+        Share { machine, machines: of, plants, shards, spare: 0, keepers_apart, start: start.into(), wait, authority }
     }
 }

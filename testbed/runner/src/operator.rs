@@ -16,8 +16,9 @@ use poletop_record::{Answer, HistoryEntry, Operation, Replay};
 use poletop_scenario::{Group, Happening, Request, Roster, Scenario, Who};
 use poletop_schedule::{Declared, Upload};
 
+use crate::Options;
 use crate::clock::Clock;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, LONG_COMPILE};
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// A run is lost without its first deploy, which is sent while the machine is busiest. So that alone is repeated, and
@@ -64,16 +65,19 @@ impl Drop for Operator {
 
 impl Operator {
     /// In a `live` run other operators are at work too, so the facts must be asked for.
-    pub fn new(scenario: &Scenario, cluster: &Cluster, clock: Clock, live: bool) -> Result<Operator> {
+    pub fn new(scenario: &Scenario, cluster: &Cluster, clock: Clock, options: &Options) -> Result<Operator> {
         let (sender, news) = channel();
-        let (client, replay, status) = (Client::new(cluster.profile()?), Mutex::default(), Mutex::default());
+        let (mut client, replay, status) = (Client::new(cluster.profile()?), Mutex::default(), Mutex::default());
+        if options.has_keepers_apart() {
+            client = client.with_patience(LONG_COMPILE);
+        }
         let desk = Arc::new(Desk { client, clock, news: sender, replay, status, unanswered_tries: Mutex::default() });
         let names_a_group =
             |happening: &Happening| matches!(happening, Happening::Fault { who: Who::Keepers | Who::Leader, .. });
         if scenario.events.iter().any(|event| names_a_group(&event.happening)) {
             watch(Arc::downgrade(&desk), Desk::learn_status);
         }
-        if live {
+        if options.live {
             watch(Arc::downgrade(&desk), Desk::learn_facts);
         }
         Ok(Operator { desk, news, unanswered: 0, requests: BTreeMap::new() })
@@ -181,7 +185,9 @@ impl Desk {
             Outcome::Unknown { reason, .. } => (Answer::Unknown, Some(format!("no answer ({reason})"))),
         };
         if complaint.is_none() {
-            GridModel::deployed_by(request).into_iter().for_each(|model| self.tell(News::Model(model)));
+            // The plant has the first model already.
+            let model = (!Operator::is_first(&operation)).then(|| GridModel::deployed_by(request)).flatten();
+            model.into_iter().for_each(|model| self.tell(News::Model(model)));
             let mut replay = self.replay.lock().expect("nothing panics holding it");
             replay.apply(request).into_iter().for_each(|saved| self.tell(News::Facts(Facts::of(&saved.grid))));
         }

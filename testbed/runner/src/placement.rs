@@ -1,10 +1,15 @@
 //! Which machine runs each controller and plant shard, and on which ports. Every machine works out the same answer.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use poletop_language::Grid;
 use poletop_scenario::{Roster, Scenario, cells};
+use poletop_setup::Membership;
+
+use crate::Share;
 
 /// All ports are fixed, and below those that the kernel hands out, so a killed controller gets its own back.
 const FIRST_PORT: u16 = 11_000;
@@ -27,7 +32,7 @@ pub struct Placement {
     shards: Vec<ShardPlace>,
 }
 
-/// A plant process, which has whole areas.
+/// A plant process.
 #[derive(Clone, Debug)]
 pub struct ShardPlace {
     pub name: String,
@@ -35,6 +40,8 @@ pub struct ShardPlace {
     /// Where its gateways have their sockets.
     pub address: IpAddr,
     pub areas: Vec<String>,
+    /// Unless it has all of theirs.
+    pub feeders: Option<BTreeSet<String>>,
 }
 
 impl Placement {
@@ -44,8 +51,42 @@ impl Placement {
         Placement::sparing(0, scenario, machines, this, plants)
     }
 
-    /// The same, with nothing on the last `spare` machines.
-    pub fn sparing(
+    pub fn of(scenario: &Scenario, share: &Share) -> Result<Placement> {
+        let keepers = if share.keepers_apart { Membership::of(&scenario.grid)?.keepers } else { Vec::new() };
+        let (spare, machines) = (share.spare + keepers.len(), share.machines.clone());
+        let mut placement = Placement::sparing(spare, scenario, machines, share.machine, share.plants)?;
+        for (keeper, machine) in
+            Roster::of(&scenario.grid).indexes_of(&keepers).into_iter().zip(share.machines.len() - spare..)
+        {
+            placement.hosts[keeper] = machine;
+        }
+        share.shards.into_iter().for_each(|count| placement.share_feeders(&scenario.grid, count.get()));
+        Ok(placement)
+    }
+
+    /// Puts up to `count` shards, with about as many buses each, in the place of this machine's.
+    fn share_feeders(&mut self, grid: &Grid, count: usize) {
+        let areas = Vec::from_iter(self.shards_here().flat_map(|shard| shard.areas.clone()));
+        let own = Roster::of(grid).0.into_iter().filter(|member| areas.contains(&member.area)).map(|it| it.name);
+        let own = BTreeSet::from_iter(own);
+        let buses = cells(grid, "bus", ["feeder", "controller"]).into_iter().filter(|[_, at]| own.contains(*at));
+        let mut shares = vec![(0, BTreeSet::new()); count];
+        for (feeder, buses) in buses.counts_by(|[feeder, _]| feeder).into_iter().sorted_by_key(|it| (it.1, it.0)).rev()
+        {
+            let lightest = shares.iter_mut().min_by_key(|share| share.0).expect("there is a share");
+            lightest.0 += buses;
+            lightest.1.insert(feeder.to_owned());
+        }
+        let (machine, buses) = (self.here(), shares.iter().map(|share| share.0).sum());
+        let place = |(shard, (_, feeders))| {
+            let (name, address) = (format!("plant-{shard}"), gateways_address(machine, shard, buses));
+            ShardPlace { name, machine, address, areas: areas.clone(), feeders: Some(feeders) }
+        };
+        self.shards = shares.into_iter().filter(|share| share.0 > 0).enumerate().map(place).collect();
+    }
+
+    /// As [`Placement::new`], with nothing on the last `spare` machines.
+    fn sparing(
         spare: usize,
         scenario: &Scenario,
         machines: Vec<IpAddr>,
@@ -70,7 +111,8 @@ impl Placement {
                 dealt += 1;
             }
             let address = gateways_address(machines[machine], shard, buses);
-            shards.push(ShardPlace { name: format!("plant-{shard}"), machine: machines[machine], address, areas });
+            let (name, machine) = (format!("plant-{shard}"), machines[machine]);
+            shards.push(ShardPlace { name, machine, address, areas, feeders: None });
         }
         let fits = hosts.len() <= MOST_CONTROLLERS && hosts.iter().counts().values().all(|n| *n <= MOST_ON_A_MACHINE);
         ensure!(

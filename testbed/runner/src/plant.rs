@@ -29,6 +29,7 @@ impl Plant {
                 seed: Some(scenario.seed),
                 cluster: cluster.layout.0.clone(),
                 areas: place.areas.clone(),
+                feeders: place.feeders.clone(),
                 host: place.address,
                 controllers: controllers.to_vec(),
                 record: (!options.live).then(|| cluster.scratch().join(&place.name)),

@@ -14,6 +14,7 @@ mod overriding;
 mod roster;
 mod scenario;
 mod timeline;
+mod within;
 
 pub use agenda::Agenda;
 pub use conditions::{Conditions, ConditionsChange};
@@ -24,3 +25,4 @@ pub use overriding::{Override, Overriding};
 pub use roster::{Member, Roster, cells};
 pub use scenario::{Curves, Devices, ProgramText, START_LIMIT, Scenario, WrongBands};
 pub use timeline::{Action, Group, Timeline};
+pub use within::within;

@@ -3,7 +3,7 @@
 //! It sends a [`Setup`] and then [`Command`]s, the first of which is `Start`. The plant answers with [`Notice`]s, and
 //! exits after `Stop`, or as soon as its standard input closes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
@@ -24,6 +24,8 @@ pub struct Setup {
     pub cluster: PathBuf,
     /// The areas to serve.
     pub areas: Vec<String>,
+    /// Only these of their feeders, and it then binds no more of the grid than that.
+    pub feeders: Option<BTreeSet<String>>,
     /// The address on which each gateway opens its socket.
     pub host: IpAddr,
     /// Where each controller listens, by row of `controller.csv`.

@@ -59,6 +59,7 @@ fn serve(notices: &SyncSender<Notice>, equip: impl FnOnce(&mut Plant, &Scenario,
 fn build(setup: &Setup) -> Result<(Plant, Scenario)> {
     let mut scenario = Scenario::load(&setup.scenario)?;
     scenario.seed = setup.seed.unwrap_or(scenario.seed);
+    setup.feeders.iter().for_each(|feeders| scenario.keep_feeders(feeders));
     let plant = Plant::shard(&scenario, |area| setup.areas.iter().any(|served| served == area))?;
     if let Some(unknown) = setup.areas.iter().find(|area| plant.areas().all(|known| known != *area)) {
         bail!("no controller of this grid is in the area `{unknown}`");

@@ -1,6 +1,6 @@
 //! Reads a record's folder.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Display;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use csv::StringRecord;
 use poletop_language::{Grid, Number, Sheet};
 use poletop_plan::{NodeId, Revision};
 use poletop_scenario::ProgramText;
+use rayon::prelude::*;
 
 use super::{FaultRow, OperatorRow, RevisionFiles, RunFile, WriteRow};
 use crate::{Answer, ByDevice, Fault, InputRecord, Operation, PlantRecord, Record, Saved, Time, Traces, Write};
@@ -19,12 +20,28 @@ use crate::{Answer, ByDevice, Fault, InputRecord, Operation, PlantRecord, Record
 impl Record {
     pub fn load(folder: &Path) -> Result<Record> {
         let mut record = Record::load_outline(folder)?;
-        let inputs = files(&folder.join("readings"))?.into_iter();
-        record.plant.readings = inputs.map(|(name, path)| Ok((name, input(&path)?))).collect::<Result<_>>()?;
-        record.plant.writes = writes(&folder.join("writes.csv"))?;
-        let starts = files(&folder.join("traces"))?;
-        record.traces = starts.iter().map(|(name, path)| traces(folder, name, path)).collect::<Result<_>>()?;
+        let inputs = files(&folder.join("readings"))?.into_par_iter();
+        let read_inputs = || inputs.map(|(name, path)| Ok((name, input(&path)?))).collect::<Result<_>>();
+        let (readings, writes) = rayon::join(read_inputs, || writes(&folder.join("writes.csv")));
+        (record.plant.readings, record.plant.writes) = (readings?, writes?);
+        record.add_traces(folder, |_| true)?;
+        // The claims of several programs are looked for only in the traces of gateways.
+        let controllers = BTreeSet::from_iter(record.run.roster.0.iter().map(|member| NodeId::of(&member.name)));
+        record.plant.traces = record.traces.extract_if(.., |it| !controllers.contains(&it.controller)).collect();
         Ok(record)
+    }
+
+    /// Adds the traces that another machine's record has of the controllers in this one's areas. It need have no others.
+    pub fn add_traces_of_its_areas(&mut self, folder: &Path) -> Result<()> {
+        let own = BTreeSet::from_iter(self.controllers_of_its_areas().iter().map(|name| NodeId::of(name)));
+        if folder.join("traces").exists() { self.add_traces(folder, |node| own.contains(&node)) } else { Ok(()) }
+    }
+
+    fn add_traces(&mut self, folder: &Path, is_wanted: impl Fn(NodeId) -> bool) -> Result<()> {
+        for (name, path) in files(&folder.join("traces"))? {
+            self.traces.extend(traces(folder, &name, &path, &is_wanted)?);
+        }
+        Ok(())
     }
 
     /// All but the readings, the writes and the traces, which are nearly all of its size and need not be there.
@@ -105,17 +122,24 @@ where
 }
 
 fn input(path: &Path) -> Result<InputRecord> {
-    let mut devices: ByDevice<crate::Series> = ByDevice::new();
+    let mut devices: HashMap<Arc<str>, crate::Series> = HashMap::new();
+    let mut values = Vec::new();
     let header = each_row(path, |row| {
         ensure!(row.len() >= 2, "a reading needs a time and a device");
-        let values = row.iter().skip(2).map(parse).collect::<Result<Vec<Number>>>()?;
-        let (series, at) = (entry(&mut devices, &row[1]), parse::<Time>(&row[0])?);
+        values.clear();
+        row.iter().skip(2).try_for_each(|cell| parse::<Number>(cell).map(|value| values.push(value)))?;
+        let series = match devices.get_mut(&row[1]) {
+            Some(series) => series,
+            None => devices.entry(row[1].into()).or_default(),
+        };
+        let at = parse::<Time>(&row[0])?;
         ensure!(series.last_at() <= Some(at), "a device's readings must be in order of time");
         series.push(at, &values);
         Ok(())
     })?;
     let key = header.get(1).unwrap_or_default().to_owned();
-    Ok(InputRecord { key, columns: header.iter().skip(2).map(str::to_owned).collect(), devices })
+    let columns = header.iter().skip(2).map(str::to_owned).collect();
+    Ok(InputRecord { key, columns, devices: devices.into_iter().collect() })
 }
 
 fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
@@ -193,11 +217,14 @@ fn saved(folder: &Path, revisions: Vec<RevisionFiles>) -> Result<BTreeMap<Revisi
     Ok(all)
 }
 
-fn traces(folder: &Path, name: &str, path: &Path) -> Result<Traces> {
+fn traces(folder: &Path, name: &str, path: &Path, is_wanted: impl Fn(NodeId) -> bool) -> Result<Option<Traces>> {
     let hex = |digits| u64::from_str_radix(digits, 16).ok();
     let named = name.split_once('-').and_then(|(controller, boot)| Some((hex(controller)?, hex(boot)?)));
     let (controller, boot) = named.with_context(|| format!("{} is not named as a trace is", path.display()))?;
+    if !is_wanted(NodeId(controller)) {
+        return Ok(None);
+    }
     let times = folder.join("served").join(name);
     let served_at = if times.exists() { postcard::from_bytes(&fs::read(times)?)? } else { Vec::new() };
-    Ok(Traces { controller: NodeId(controller), boot, bytes: fs::read(path)?, served_at })
+    Ok(Some(Traces { controller: NodeId(controller), boot, bytes: fs::read(path)?, served_at }))
 }

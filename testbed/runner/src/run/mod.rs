@@ -58,7 +58,7 @@ pub fn place(scenario: &Scenario, options: &Options) -> Result<(Claim, Placement
         let placement = Placement::new(scenario, vec![claim.address], 0, 0)?;
         return Ok((claim, placement));
     };
-    let placement = Placement::sparing(share.spare, scenario, share.machines.clone(), share.machine, share.plants)?;
+    let placement = Placement::of(scenario, share)?;
     Ok((Claim::of(placement.here())?, placement))
 }
 
@@ -100,11 +100,12 @@ impl<'a> Run<'a> {
         let mut record = Record::default();
         (record.run.seed, record.run.roster) = (scenario.seed, cluster.roster.clone());
         record.run.links.push((Time(0), scenario.links));
-        (record.run.zero, record.run.ends_frozen) = (Time(0) + scenario.start_limit(), scenario.ends_frozen());
+        let wait = options.share.as_ref().map_or(Duration::ZERO, |share| share.wait);
+        (record.run.zero, record.run.ends_frozen) = (Time(0) + scenario.start_limit() + wait, scenario.ends_frozen());
         record.run.share = options.share.as_ref().map(Share::for_record);
         Ok(Run {
             timeline: Timeline::new(scenario),
-            operator: Operator::new(scenario, cluster, clock, options.live)?,
+            operator: Operator::new(scenario, cluster, clock, options)?,
             pulse: Pulse::start(&cluster.scratch(), clock.now())?,
             next_rounds: Time(0),
             has_begun: false,
@@ -129,8 +130,9 @@ impl<'a> Run<'a> {
         self.follow_timeline()?;
         self.measure(&traffic_at_zero);
         if !self.options.live {
-            self.record.plant = self.plant.finish()?;
+            // Other machines' keepers would not wait for a large record to be gathered.
             self.hear_keepers()?;
+            self.record.plant = self.plant.finish()?;
         }
         self.close()
     }

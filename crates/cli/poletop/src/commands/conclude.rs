@@ -57,7 +57,8 @@ impl Outputs {
         report.note_times_in_force(record, verdict.times_in_force.iter().map(|it| (it.revision, it.took)));
         warn_of_idle_devices(record);
         print!("{report}");
-        let any_program = poletop_timing::time(record, &report);
+        // What is owed may follow from readings that one machine's share lacks.
+        let any_program = record.run.share.is_none().then(|| poletop_timing::time(record, &report)).flatten();
         match &any_program {
             Some(timing) => print!("\n{timing}"),
             None => println!("\nThis grid is too large for every reaction to be timed."),

@@ -33,6 +33,7 @@ impl Station {
             seed: None,
             cluster: cluster.path("cluster"),
             areas: vec!["s".to_owned()],
+            feeders: None,
             host: cluster.host.into(),
             controllers: poletop_runner::controller_addresses(&scenario, &cluster.path("cluster")).unwrap(),
             record: Some(cluster.path("record")),

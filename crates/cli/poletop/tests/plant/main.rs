@@ -29,6 +29,7 @@ fn setup(folder: &Path) -> (Setup, BTreeMap<String, UdpSocket>) {
         seed: None,
         cluster: folder.to_owned(),
         areas: vec!["s1".into(), "s2".into()],
+        feeders: None,
         host: [127, 0, 0, 1].into(),
         controllers: sockets.iter().map(|socket| socket.local_addr().unwrap()).collect(),
         record: Some(folder.join("record")),

@@ -69,6 +69,23 @@ fn whole_areas_on_real_links_merge_into_one_checked_record() {
 }
 
 #[test]
+fn a_plant_that_is_shared_by_feeders_is_checked_with_the_traces_of_another_machine() {
+    let machines = Machines::new(3, "seconds = 8\nsun = 0.9\nevent = [{ at = 1, do = \"freeze\" }]");
+    let record = machines.merge([0, 1, 2].map(|machine| machines.start(machine, "--plants 2 --shards 2 --wait 1")));
+    assert_eq!(record.run.zero.seconds(), SECOND_0 as f64 + 1.0);
+    let figures = || ["/checked/convergence", "/checked/mixed_revision"].map(|figure| machines.trial.figure(figure));
+    let at_once = figures();
+    assert!(at_once[0] == 113.0 && at_once[1] > 0.0, "{at_once:?}");
+
+    let [first, second] = ["record0", "record1"].map(|record| {
+        let line = ["merge", "record0", "record1", "record2", "--only", record, "--report", "report.json"];
+        succeeded(machines.trial.command(&line).output().unwrap());
+        figures()
+    });
+    assert_eq!([0, 1].map(|figure| first[figure] + second[figure]), at_once);
+}
+
+#[test]
 fn a_machine_comes_back_from_a_power_cut() {
     let rest = format!("seconds = 13\nsun = 0.9\n{STANDARD_LINKS}\nevent = [{{ at = 5, do = \"freeze\" }}]");
     let machines = Machines::new(2, &rest);
