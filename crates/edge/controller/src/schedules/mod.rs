@@ -150,7 +150,8 @@ impl Courier {
     /// From the keeper on this board.
     pub fn publish(&mut self, bundles: Vec<(SiteId, Option<Arc<SealedBundle>>)>, stock: &Stock, out: &Outside) {
         for (site, sealed) in bundles {
-            match (sealed, stock.yet_to_begin(site)) {
+            // A site's first replaces nothing, and `advance` does no work until there is one.
+            match (sealed, stock.yet_to_begin(site).filter(|_| self.held.contains_key(&site))) {
                 (Some(sealed), Some(slice)) => {
                     self.queued.entry(site).or_default().insert(slice, sealed);
                     self.follow_the_queue(site, stock, out);
