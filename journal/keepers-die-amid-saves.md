@@ -31,6 +31,7 @@ One of those last five was traced to the gateway. It keeps four manifests that i
 - The third rule was built first, as the cure for the first cause. It left half of the inverters stuck, since a host often never sees the manifest that names a bundle. The gateway's rule needs no such knowledge.
 - The second rule seemed to gain nothing, because a plan that lacks its rows still renews equal values. It showed only once the rows rose after the kill.
 - It first looked only at the leader's board. In the village the followers are depots too, and gave out their own newest bundles 1.2 s later.
+- It also held back a site's first bundle, which [could then never go out](the-search-of-the-last-round.md#faults-of-the-product).
 
 ## What is left
 

@@ -2,7 +2,19 @@
 
 The issues asked for 20,000 new seeds with no wrong value, order, duplicate, stale setpoint or lost save, and for 10,000 with several programs. **Neither number was reached, and the seeds that were played found real faults.**
 
-About 6,000 were played, on `b5bc20b6`.
+Of 6,710 seeds, 125 failed. The first 6,030 were played on `b5bc20b6`, and the rest on builds with most of the cures below. Each range's seeds began 770,000 after its first million.
+One more, 209770282, was still being judged after six minutes of a core, so it and the nine beside it are not counted. Each seed is under the worst kind that was printed for it.
+
+| millions | seeds | a bystander | a relapse on harsh links | late | any other check |
+| --- | --- | --- | --- | --- | --- |
+| 0, 1, 2, 20, 30 | 1,590 | 0 | 0 | 1 | 0 |
+| 40, 50 | 640 | 2 | 11 | 4 | 0 |
+| 70: overrides | 320 | 1 | 4 | 5 | 0 |
+| 90: commands | 320 | 0 | 4 | 0 | 0 |
+| 110, 118: schedules | 640 | 1 | 10 | 6 | 1 |
+| 130, 140: steady | 640 | 0 | 0 | 0 | 0 |
+| 200, 201, 209: declared times | 960 | 5 | 4 | 2 | 9 |
+| 300 to 309: several programs | 1,600 | 23 | 9 | 11 | 12 |
 
 ## Faults of the product
 
@@ -12,6 +24,9 @@ About 6,000 were played, on `b5bc20b6`.
 | 201770115, 201770205 | A stop did not hold a dropped output. | The keepers had one entry for each name. A later program used the name at another table and dropped it too, which took the first out of the plan. | The second has an entry of its own. The stored format is the same. |
 | 305770084 | Under `lease 10 s`, limits fell by half for want of living gateways' `optional` readings. | The root's first host was cut off. Each of its answers tightened the output, which is allowed, and so put the standbys' whole answers out of order. | Under a long lease, an answer is not taken if it lacks a site that another host has reached within half a second. |
 | 300770175 | A shared output was tightened 20 ms after its claim. | The merge went by whether the plan had been early in the last turn. | It looks again first. |
+
+**One fault came with a cure.** Seed 309770301 left inverters in fail-safe for 67 s, once [bundles waited for their slices](keepers-die-amid-saves.md). After every keeper had restarted, a follower's board held back its first bundle, and a board with none does no work for schedules.
+All 558 fault tests had passed with that. A site's first bundle now never waits.
 
 A tester (a model) who wrote none of the code found one more on real processes. When one program's loosening and another's later plan reached a gateway together, the first did not wait, since the second looked later. But that plan had an earlier change in it too, whose own plan never came.
 A claimant now remembers the last assignment under which it was current, and any save after that may have changed it. A plan that is known to be later still holds nothing up.
@@ -30,7 +45,7 @@ In each the device was right.
 | 306770091, 301770155 | The rules gave the greatest of all numbers under `take max`, and the trace called that an abstention. | The gateway's trace looks at the output's own `take`. |
 | 306770011, 309770189 | A program left and came back within one turn, and the end of its claim was not traced. | It is. |
 
-The search printed only a seed's first violation, so lateness could hide a wrong value. It now names every check that broke.
+The search printed only a seed's first violation, so lateness could hide a wrong value. It now names every check that broke. Played again so, 108 of the failed seeds showed two such: 300770283 and 301770205, which are below.
 
 ## Left as they are
 
@@ -38,3 +53,15 @@ The search printed only a seed's first violation, so lateness could hide a wrong
 - 301770108: on harsh links with slow meters and a controller cut off, two of a site's hosts had no answer from above in time. Their gateway then did without living gateways' `optional` readings, as it is meant to on the word of two hosts.
 - 209770096: a `wired` gateway with an old disk had its rows 5.7 s after its start.
 - 209770027, 200770271: under a long lease, a deploy took 9 and 11 s to reach an output after many controllers had restarted. 209770246 kept a fail-safe of an older revision after its gateway had lost its disk. These were not traced further.
+
+These came in the last minutes. **None is fully traced or corrected, and none has a test.**
+
+- 309770301, on `57f98ed2`: four reversals. In the first a limit moved by 0.0005 kW on a reading that was 1 ms older than the last. 301770205 had three reversals too, on an earlier build, amid a long failure to converge and many omissions.
+- 300770283: a gateway wrote `main`'s value and traced no claim, under a revision from which the other program seems to have been removed. The judge held it to a dead start's claims.
+- 301770305: an override held a device that had just lost its last claim, as it should. The judge seems to take such a device for uncovered.
+- 309770306: the judge seems to end `main`'s claim when its write from before the merging lapses for another program's sake, and so sees that claim twice.
+
+## The checks of faults at scale
+
+On `3069a87a`, each of the four cases of `deaf_gateway.py` cost the other gateways' inverters no fail-safe, and broke no promise. That script does not look at the alarm.
+**`cap_on_cellular.py` has no result.** Three runs on 300 controllers were begun, and were ended after 16 minutes with a fifth of a core each. None was begun with a blackout, or on 1,000.
