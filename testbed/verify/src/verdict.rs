@@ -48,37 +48,20 @@ pub struct Violation {
 
 impl Verdict {
     pub(crate) fn new(record: &Record, mut tallies: Tallies) -> Verdict {
-        let mut count = |of: fn(&Tally) -> u64| {
-            let [
-                convergence,
-                stale,
-                mixed_revision,
-                phantom,
-                lost_save,
-                order,
-                duplicate,
-                reversal,
-                in_force,
-                omission,
-                overrides,
-                schedules,
-                bystanders,
-            ] = tallies.each().map(|it| of(it));
-            Promises {
-                convergence,
-                stale,
-                mixed_revision,
-                phantom,
-                lost_save,
-                order,
-                duplicate,
-                reversal,
-                in_force,
-                omission,
-                overrides,
-                schedules,
-                bystanders,
-            }
+        let count = |of: fn(&Tally) -> u64| Promises {
+            convergence: of(&tallies.convergence),
+            stale: of(&tallies.stale),
+            mixed_revision: of(&tallies.mixed_revision),
+            phantom: of(&tallies.phantom),
+            lost_save: of(&tallies.lost_save),
+            order: of(&tallies.order),
+            duplicate: of(&tallies.duplicate),
+            reversal: of(&tallies.reversal),
+            in_force: of(&tallies.in_force),
+            omission: of(&tallies.omission),
+            overrides: of(&tallies.overrides),
+            schedules: of(&tallies.schedules),
+            bystanders: of(&tallies.bystanders),
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));

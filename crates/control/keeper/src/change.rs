@@ -306,6 +306,22 @@ pub(crate) struct Terms {
     pub shelve: Vec<String>,
 }
 
+/// A change's `leave`, `based_on` and `shelve`, borrowed as it is. Each variant spells them out, since serde cannot both
+/// flatten a struct and refuse unknown fields.
+macro_rules! terms_of {
+    ($change:expr) => {
+        match $change {
+            Change::Deploy { leave, based_on, shelve, .. }
+            | Change::PatchGrid { leave, based_on, shelve, .. }
+            | Change::Rollback { leave, based_on, shelve, .. }
+            | Change::Remove { leave, based_on, shelve, .. }
+            | Change::Promote { leave, based_on, shelve, .. } => Some((leave, based_on, Some(shelve))),
+            Change::Restore { leave, based_on, .. } => Some((leave, based_on, None)),
+            _ => None,
+        }
+    };
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     /// Chosen by the client, and kept for its retries. One id is applied once.
@@ -388,13 +404,7 @@ impl Change {
 
     /// Says which revision a deploy, a rollback or a promotion was made from. Other changes stay as they are.
     pub fn based_on(mut self, revision: Option<u64>) -> Change {
-        if let Change::Deploy { based_on, .. }
-        | Change::PatchGrid { based_on, .. }
-        | Change::Rollback { based_on, .. }
-        | Change::Remove { based_on, .. }
-        | Change::Promote { based_on, .. }
-        | Change::Restore { based_on, .. } = &mut self
-        {
+        if let Some((_, based_on, _)) = terms_of!(&mut self) {
             *based_on = revision;
         }
         self
@@ -402,12 +412,7 @@ impl Change {
 
     /// Lets a deploy, a rollback or a promotion leave the rows of these facts without effect.
     pub fn shelving(mut self, facts: Vec<String>) -> Change {
-        if let Change::Deploy { shelve, .. }
-        | Change::PatchGrid { shelve, .. }
-        | Change::Rollback { shelve, .. }
-        | Change::Remove { shelve, .. }
-        | Change::Promote { shelve, .. } = &mut self
-        {
+        if let Some((_, _, Some(shelve))) = terms_of!(&mut self) {
             *shelve = facts;
         }
         self
@@ -429,13 +434,7 @@ impl Change {
 
     /// Says how a deploy, a rollback or a promotion is to leave outputs. Other changes stay as they are.
     pub fn leaving(mut self, outputs: Leave) -> Change {
-        if let Change::Deploy { leave, .. }
-        | Change::PatchGrid { leave, .. }
-        | Change::Rollback { leave, .. }
-        | Change::Remove { leave, .. }
-        | Change::Promote { leave, .. }
-        | Change::Restore { leave, .. } = &mut self
-        {
+        if let Some((leave, ..)) = terms_of!(&mut self) {
             *leave = outputs;
         }
         self
@@ -443,19 +442,9 @@ impl Change {
 
     /// `None` for a change that cannot put another program in force.
     pub(crate) fn terms(&self) -> Option<Terms> {
-        match self {
-            Change::Deploy { leave, based_on, shelve, .. }
-            | Change::PatchGrid { leave, based_on, shelve, .. }
-            | Change::Rollback { leave, based_on, shelve, .. }
-            | Change::Remove { leave, based_on, shelve, .. }
-            | Change::Promote { leave, based_on, shelve, .. } => {
-                Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: shelve.clone() })
-            }
-            Change::Restore { leave, based_on, .. } => {
-                Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve: Vec::new() })
-            }
-            _ => None,
-        }
+        let (leave, based_on, shelve) = terms_of!(self)?;
+        let shelve = shelve.cloned().unwrap_or_default();
+        Some(Terms { leave: leave.clone(), based_on: based_on.map(Revision), shelve })
     }
 
     /// Whether it is refused if the boards cannot keep the promises with its plan. A rollback or a fact may be what an

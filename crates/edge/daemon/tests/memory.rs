@@ -7,9 +7,9 @@ mod rig;
 use std::time::Instant;
 
 use poletop_edge::memory::Counting;
-use poletop_plan::{Label, NodeId, Revision, Slice};
+use poletop_plan::{NodeId, Slice};
 use poletop_trust::{Purpose, Role};
-use rig::{Caller, Rig, node_id};
+use rig::{Caller, Rig, empty_slice, node_id};
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
@@ -17,23 +17,9 @@ static ALLOCATOR: Counting = Counting;
 #[test]
 fn no_slice_is_opened_that_a_board_has_no_memory_for() {
     let mut rig = Rig::new();
-    let (key, site) = (rig.issue("stolen", Role::Substation), node_id().home_site());
-    let label = Label { site, revision: Revision(9), hosts: vec![node_id()], depots: Vec::new() };
-    let (parts, neighbours, keepers, revocations, drops, contacts) = Default::default();
+    let key = rig.issue("stolen", Role::Substation);
     let keeps = vec![NodeId(0).home_site(); 8_100_000];
-    let sealed = Slice {
-        label,
-        parts,
-        dropped: <_>::default(),
-        merges_claims: false,
-        neighbours,
-        keeps,
-        keepers,
-        revocations,
-        drops,
-        contacts,
-    }
-    .seal(|text| key.sign(Purpose::Seal, text));
+    let sealed = Slice { keeps, ..empty_slice(9) }.seal(|text| key.sign(Purpose::Seal, text));
 
     rig.config.memory_mb = Some(64);
     rig.start();

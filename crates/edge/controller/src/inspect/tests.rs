@@ -3,7 +3,7 @@ use poletop_protocol::link::Unsecured;
 
 use super::batch::BATCH_FOR;
 use super::*;
-use crate::stock::tests::ByName;
+use crate::stock::tests::{ByName, slice};
 use crate::{Config, Stored};
 
 const ME: NodeId = NodeId(1);
@@ -13,20 +13,7 @@ const POLE: NodeId = NodeId(4);
 
 fn controller() -> Controller {
     let label = Label { site: ME.home_site(), revision: Revision(1), hosts: vec![ME, POLE], depots: vec![DEPOT] };
-    let (parts, neighbours, revocations, drops, contacts) = Default::default();
-    let (keeps, keepers) = (vec![label.site], vec![KEEPER]);
-    let slice = Slice {
-        label,
-        parts,
-        dropped: <_>::default(),
-        merges_claims: false,
-        neighbours,
-        keeps,
-        keepers,
-        revocations,
-        drops,
-        contacts,
-    };
+    let slice = Slice { keeps: vec![label.site], keepers: vec![KEEPER], label, ..slice(1, &[]) };
     let (contacts, keepers, trace) = Default::default();
     let (check_seal, security) = (Box::new(ByName), Box::new(Unsecured { me: ME, is_gateway: false }));
     let config = Config {

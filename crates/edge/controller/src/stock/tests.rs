@@ -39,7 +39,7 @@ pub fn signed(name: &str) -> SignedRevocation {
 }
 
 /// An empty slice of the site `pole`.
-fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
+pub fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
     let site = id("pole").home_site();
     Slice {
         merges_claims: false,

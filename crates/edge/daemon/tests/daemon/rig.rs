@@ -26,6 +26,23 @@ pub fn node_id() -> NodeId {
     NodeId::of(NAME)
 }
 
+/// Of the node's own site.
+pub fn empty_slice(revision: u64) -> Slice {
+    let site = node_id().home_site();
+    Slice {
+        merges_claims: false,
+        dropped: <_>::default(),
+        label: Label { site, revision: Revision(revision), hosts: vec![node_id()], depots: Vec::new() },
+        parts: Vec::new(),
+        neighbours: Default::default(),
+        drops: Default::default(),
+        keeps: vec![site],
+        keepers: Vec::new(),
+        revocations: Vec::new(),
+        contacts: Vec::new(),
+    }
+}
+
 fn socket() -> UdpSocket {
     let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
     socket.set_read_timeout(Some(Duration::from_millis(10))).unwrap();
@@ -282,19 +299,7 @@ impl Caller {
 
     /// Sends the node an empty slice of its own site.
     pub fn send_slice(&mut self, revision: u64, revoked: &[SignedRevocation]) {
-        let site = node_id().home_site();
-        let slice = Slice {
-            merges_claims: false,
-            dropped: <_>::default(),
-            label: Label { site, revision: Revision(revision), hosts: vec![node_id()], depots: Vec::new() },
-            parts: Vec::new(),
-            neighbours: Default::default(),
-            drops: Default::default(),
-            keeps: vec![site],
-            keepers: Vec::new(),
-            revocations: revoked.to_vec(),
-            contacts: Vec::new(),
-        };
+        let slice = Slice { revocations: revoked.to_vec(), ..empty_slice(revision) };
         let sealed = vec![poletop_controller::Parcel::from(slice.seal(|body| self.sealer.sign(Purpose::Seal, body)))];
         self.transport.send_bulk(Instant::now(), node_id(), postcard::to_extend(&sealed, vec![0]).unwrap());
     }
