@@ -78,3 +78,33 @@ No fixed bug has come back. Of 257 reproductions, 219 passed as they were, and o
 More than 64 controllers, or more than 15 under several programs. Real drivers, DNP3 and IEC 104 beside several programs. `bad-luck`, `control-room`, and the other 18 acts of `sep2/faults`.
 `essential` was played once, and was ended after nine minutes, with seven of its eight runs done in 3 to 6.5 minutes. The eighth was held up by the refused lifts. It has not been played since that was mended.
 `together --doctor` noticed 15 of its 16 forgeries, and all 16 once the last was rewritten.
+
+## The repeat, on the final code
+
+Another tester (a model) who wrote none of the code repeated the check on the release build of `d7ccb0a8`. It lacks two later changes to the nodes, `4cef239f` and `57f98ed2`, so **those were not checked here**.
+All runs were side by side on eight cores that they shared with the whole test suite, at a load of about 240. **No wrong, stale, repeated or lost value was seen. One list of controls was in an order that the manual rules out.**
+
+| check | outcome |
+| --- | --- |
+| `essential` 9301, in 8 minutes | `leases`, `chaos`, `keepers`, `disks` and `sep2` were clean. `teams`, `upgrade` and `overload` were late, and `upgrade` broke P118. So it exited with 1. |
+| `together --schedule teams_arrive,handovers,handovers` | 9311 was clean. One of 9312's twelve handovers ended late. |
+| `run --schedule keepers_die_amid_saves,gateways_restart --dispatch`, 4107 and 9313 | Clean |
+| 103 earlier reproductions, chiefly of wrong values and lost data | 98 passed. The other five are below. |
+| A cap that is put ten times, with no fault or with a gateway killed or paused | No total lacked a living gateway, and no device went back. It was in force in 2.2 s with one killed, and in 0.6 to 1.3 s with one paused. On `b5bc20b6` the kills took 3.4, 3.6 and 0.7 s. |
+| `report --by cause` across an upgrade from `1dd232bf` | Two programs, a stop and the old release's `unknown` were each within 0.6% of what the inverter had counted. The 0.5 kWh that was lost while its gateway was down has no record. |
+| Nine ways to restart an MQTT driver or its gateway around a retained reading | None brought a reading back. Five of them do on `b5bc20b6`. |
+
+**The list, which is still open.** A home's leased control ended early, while a row of its schedule had begun. The row kept its own start, which was a second later than the superseded control's, so it was listed second.
+That was 6 polls of 4,146, all in one second. The values and statuses were right, but a client that reads a page of one would miss the row until the old control's end.
+From reading `timeline` in `controls.rs`, only a leased control is given the earliest start. No test shows it yet.
+
+**The lateness.** Four lulls took 5.7 to 10.6 s, where 5.3 s is allowed. In each, the starved rig sent too few readings, so that outputs that were already right failed safe.
+One overload of four ended in 6.1 s, where the aim is 5 s. The rig stalled then too, but I did not prove that to be the cause. None of these was played again on idle cores.
+
+**The five reproductions.** `bridge_refusals_starve_neighbours` showed, with 6% of fail-safe. It then passed three times of three on this build, as it did on `b5bc20b6`.
+Three were void because their own `rig.py` hides the checks' package of that name, and passed with the checks of `b5bc20b6`. One was void for want of `--yes`, as before, and was not played again.
+
+**Two things that are allowed, but may surprise.** A gateway that was paused while a cap was put woke to write the older revision's full rating for 0.1 s, as on `b5bc20b6`.
+And in a first run of the report, the old historian ran on for some seconds after the gateway's upgrade. It recorded that energy, but as `unknown`.
+
+The last three rows were scripts on five controllers or fewer, which are not kept. The other 154 reproductions, `bad-luck`, `rest`, `control-room` and any grid of over 15 controllers in the outside check were not run.
