@@ -22,7 +22,7 @@ that. So a control is renewed as seldom as is safe: when it would not survive on
 
 - **Controls are made when the client polls,** and not when a lease is written. A write costs one insertion, and the list never has a control that was out of date before anyone could read it.
   By its source, `py20305` ignores the status *superseded* and runs a list in order, so it would apply each of those for a moment.
-- **A leased control starts no later than any that is listed,** which [puts it first](#the-order-of-the-list).
+- **The control in force starts no later than any that is listed,** which [puts it first](#the-order-of-the-list).
 - **A control ends `clock_error_s` before its lease, and starts at least that long ago.** A slow clock would hold it too long, and would wait for the new one after dropping the old.
 - **A leased control has no randomisation.** Polls are spread already. A period of a schedule may have some, and is shortened by as much, so that the latest start still ends in time.
 - **At most one decision a second.** Clients order controls by `creationTime`, in whole seconds. Dating them ahead would make a restarted server's controls lose to the old one's.
@@ -45,6 +45,10 @@ The standard lists controls by start, and those with one start by the newest cre
 
 A page of one now also shows the *newest* cancellation when no control runs, where it used to show the oldest. The price is that a device which is controlled without a break keeps one start until the server restarts, so its durations grow.
 A query for controls `a`fter some time would then have lost it, so that goes by when a control takes effect: the later of its start and its creation.
+
+At first only leased controls were given that start. A tester (a model) who wrote none of the code found that when a lease ended early during a schedule's row, the row was listed with its own start, behind the control that it had superseded.
+Now a row that has begun takes the earliest start too, and is published again if it was published ahead and something withdrawn stands before it.
+It then loses its randomisation, and its earlier form counts as cancelled if it had any, which by the finding below may send `py20305` to its default for a moment; that was not run.
 
 ## Tests, and wrong guesses
 

@@ -5,8 +5,8 @@
 //! date before it asked. One control carries every output, and an output with no lease rides along at its fail-safe:
 //! clients disagree on what happens when overlapping controls have different outputs.
 //!
-//! Lists are in order of start, and then of the newest. So a leased control starts no later than any that is listed, which puts it first:
-//! a client that reads one short page cannot miss a stop.
+//! Lists are in order of start, and then of the newest. So the control in force starts no later than any that is listed, which puts
+//! it first: a client that reads one short page cannot miss a stop.
 
 use std::collections::BTreeMap;
 
@@ -178,7 +178,7 @@ impl Controls {
     /// The leases have the last word on a period that has begun. But the gateway cannot say ahead that they will follow one that has not, so
     /// they give way to it wherever it is tighter. Whatever of a period outlasts them is published too, in case this is the last poll.
     fn timeline(&self, now: Time) -> Vec<Period> {
-        let Some(leased) = &self.granted else { return self.schedule.clone() };
+        let Some(leased) = &self.granted else { return self.unleased(now) };
         let tightened = |period: &Period| {
             let tightest = |(output, &value): (&Output, &u32)| {
                 let scheduled = period.values.get(output).filter(|it| **it < self.setpoints[output].failsafe);
@@ -205,6 +205,23 @@ impl Controls {
         all
     }
 
+    /// The schedule alone. A period that has begun is moved ahead of whatever has been withdrawn, and then has no start to spread.
+    fn unleased(&self, now: Time) -> Vec<Period> {
+        let mut all = self.schedule.clone();
+        if let Some(begun) = all.first_mut().filter(|period| period.start <= now) {
+            let start = self.earliest_start(begun.start).max(begun.end - i64::from(u32::MAX));
+            if start < begun.start {
+                (begun.start, begun.stagger_s) = (start, 0);
+            }
+        }
+        all
+    }
+
+    /// Of this and all that are listed. A new control with that start is first on the list.
+    fn earliest_start(&self, own: Time) -> Time {
+        self.listed.iter().map(|control| control.period.start).fold(own, Time::min)
+    }
+
     /// The period that the leases call for: the last, if it will do.
     fn leased(&mut self, now: Time, terms: &Terms) -> Option<Period> {
         let (poll, error) = (i64::from(terms.poll_s), i64::from(terms.clock_error_s));
@@ -229,8 +246,7 @@ impl Controls {
             held.values == values && held.end <= end && !is_running_out && !is_worth_renewing
         };
         // It has begun by a slow clock too.
-        let start = self.listed.iter().map(|control| control.period.start).fold(now - error, Time::min);
-        let start = start.max(now - LONGEST_S);
+        let start = self.earliest_start(now - error).max(now - LONGEST_S);
         Some(self.granted.as_ref().filter(will_do).cloned().unwrap_or(Period { start, end, stagger_s: 0, values }))
     }
 

@@ -227,6 +227,8 @@ proptest! {
             let polls = rng.u32(..terms.poll_s) == 0;
             if polls {
                 server.poll(now, &terms);
+                let in_force = server.listed().iter().position(|it| it.status(now).0 == Status::Active);
+                prop_assert!(in_force.is_none_or(|place| place == 0), "{:?} at {now}", server.listed());
                 client.read(&mut server, now, rng);
             }
             let value = client.values(now).get(&OUTPUTS[0]).copied().unwrap_or(FAILSAFE);
@@ -321,6 +323,41 @@ fn a_page_of_one_has_the_leased_control_whatever_rows_and_leases_came_before() {
         server.poll(now, &terms);
         client.read(&mut server, now, rng);
         assert_eq!(client.values(now)[&OUTPUTS[0]] == writer.version, is_leased, "at {now}");
+    }
+}
+
+/// The second row is published ahead, and begins while the first leased control is still listed.
+#[test]
+fn a_page_of_one_has_each_row_that_is_in_force_after_a_lease_has_ended_early() {
+    let habits = Habits {
+        clock_ahead_s: 0,
+        heeds_superseded: true,
+        takes_absence_for_cancelling: false,
+        responds: false,
+        page: 1,
+    };
+    for stagger_s in [0, 5] {
+        let (terms, mut server) = (terms(1, 0, 3596), Controls::default());
+        let (mut client, rng) = (Client::new(habits), &mut fastrand::Rng::with_seed(0));
+        let setpoint = |lease| Setpoint { version: 1, failsafe: 500, lease };
+        server.write(OUTPUTS[0], setpoint(Some(Lease { value: 1291, expires: BEGIN + 3600 }))).unwrap();
+        let rows = [(BEGIN + 1, BEGIN + 20, 106), (BEGIN + 20, BEGIN + 40, 50)];
+        let row = |(start, end, watts)| Period { start, end, stagger_s, values: [(OUTPUTS[0], watts)].into() };
+        server.poll(BEGIN, &terms);
+        server.set_schedule(rows.map(row).into()).unwrap();
+        server.poll(BEGIN + 2, &terms);
+        client.read(&mut server, BEGIN + 2, rng);
+        assert_eq!(client.values(BEGIN + 2)[&OUTPUTS[0]], 1291);
+
+        server.write(OUTPUTS[0], setpoint(None)).unwrap();
+        for (from, end, watts) in [(BEGIN + 3, BEGIN + 20, 106), rows[1], (BEGIN + 40, BEGIN + 50, 500)] {
+            for now in from..end {
+                server.poll(now, &terms);
+                client.read(&mut server, now, rng);
+                assert_eq!(client.values(now)[&OUTPUTS[0]], watts, "at {now}: {:?}", server.listed());
+                assert!(server.last_created <= from, "a row is published again only once");
+            }
+        }
     }
 }
 
