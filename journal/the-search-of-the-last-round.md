@@ -56,10 +56,43 @@ The search printed only a seed's first violation, so lateness could hide a wrong
 
 These came in the last minutes. **None is fully traced or corrected, and none has a test.**
 
-- 309770301, on `57f98ed2`: four reversals. In the first a limit moved by 0.0005 kW on a reading that was 1 ms older than the last. 301770205 had three reversals too, on an earlier build, amid a long failure to converge and many omissions.
 - 300770283: a gateway wrote `main`'s value and traced no claim, under a revision from which the other program seems to have been removed. The judge held it to a dead start's claims.
 - 301770305: an override held a device that had just lost its last claim, as it should. The judge seems to take such a device for uncovered.
 - 309770306: the judge seems to end `main`'s claim when its write from before the merging lapses for another program's sake, and so sees that claim twice.
+
+## The two runs with reversals
+
+### 309770301: the product is wrong, and it is not cured
+
+Revision 7 moves `f1i20` from one gateway to another. The old one samples it at 96.627 s, and the new one at 96.626 s. A limit was claimed under revision 5 on the first sample, and then moved by 0.0005 kW under revision 7 on the second. Two more of the four reversals name that sample, and the last was not printed.
+
+Only times can order two gateways' samples. So after a device has moved, `Route::doubts_rerouted` asks that the new cut's `oldest` be later than the old plan's last change.
+But this input is `fresh 22 s`, and a held sample is dated as if it had just been taken. The guard passes on that date. Nothing in this needs several programs.
+By reading, the sample can be older by as much as its meter's period, if the two gateways are given different samples. Only 1 ms has been seen.
+
+The plain cure is to compare `Frame::measured`, which already travels, in place of `oldest`. It was built and tried:
+
+| | as it is | with that cure |
+| --- | --- | --- |
+| reversals in this seed | 4 | 0 |
+| digests that change, of the 15 of `scripts/digests BIN 1` and 16 seeds with declared times | | 0 |
+| inverters that fail safe in the run below, of 23 | 0 | 22, the first for 7.4 s |
+
+That run has this seed's grid, the usual lease, meters that report every 15 s under `fresh 40 s`, a rising sun and no fault. Each limit follows the feeder's total. One deploy moves one inverter and changes the rule. It was played once on each build.
+`measured` is of the whole cut, so the new plan waits until *every* slow meter has reported again, and the lease ends first. By reading, any deploy that gives a gateway a new device could do that. [The manual](../docs/time.md) says that `fresh` slows no deploy. **So the cure was left out, though no digest showed its cost.**
+
+A better one would send the true time of only those samples whose devices have just come. That changes the frames, and was not tried. It would still have to wait for the moved meter, or take the old gateway's sample along.
+The test is `known_issue_a_held_sample_of_a_sensor_that_changes_gateway_takes_no_output_back`.
+
+### 301770205: the judge is wrong, and it is not corrected
+
+Its three reversals show on `b5bc20b6`. On `0d0f750b` the seed has none, though it still fails to converge and has omissions, which were not traced.
+
+In each, `second`'s claim went from 2.5 to 0, less than 0.2 s after a stop was sent. The 2.5 was an override's bound. The grants behind two of the three were printed, and the third is at the same gateway and instant as one of those.
+**The rules' value never changed**: it was 4.745497 throughout at `f1i85`, and 2.861976 at `f1i62`. That equal value had been renewed, or resumed after a moment in fail-safe, on another host's cut with one older reading, which is allowed. The stop then bounded it to 0, as it must on any readings.
+
+The judge takes a write that an override causes to be made on any unexpired grant of the rules' last value, and complains if all of those are older. Here the grant with the newer reading had expired, and only the renewals were left.
+It should compare what the rules gave, and not what was written.
 
 ## The checks of faults at scale
 
