@@ -57,12 +57,12 @@ mod tests {
     #[test]
     fn rows_go_with_the_rows_that_they_name() {
         let files = [
-            ("controller.csv", "id,substation,kind\na,north,substation\nb,south,substation\n"),
-            ("bus.csv", "id,controller\na1,a\na2,a\nb1,b\nb2,b\n"),
-            ("line.csv", "from_bus,to_bus\na1,a2\nb1,b2\n"),
-            ("inverter.csv", "id,bus\ni,a2\nj,b2\n"),
-            ("exempt.csv", "inverter\ni\nj\n"),
-            ("cap.csv", "kw\n5\n"),
+            ("controller", "id,substation,kind\na,north,substation\nb,south,substation\n"),
+            ("bus", "id,controller\na1,a\na2,a\nb1,b\nb2,b\n"),
+            ("line", "from_bus,to_bus\na1,a2\nb1,b2\n"),
+            ("inverter", "id,bus\ni,a2\nj,b2\n"),
+            ("exempt", "inverter\ni\nj\n"),
+            ("cap", "kw\n5\n"),
         ];
         let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
         let south = within(&grid, "controller", &BTreeSet::from(["b".to_owned()]));
