@@ -255,3 +255,7 @@ Their author wrote the next rows. [The journal](causes.md#the-choice) has the re
 | Two stories of an early plan's fail-safe share their set-up and their verdict. | Yes. Their steps are the same. |
 | The stories that make a thousand saves give each 60 s. | Yes. Those saves only set the scene, and one that timed out made its story void. |
 | The program of `bad-luck`'s `envelope_` cases says `take min`, and its file with pandas' index is saved with `--ignore ''`. | Yes for the first, which gives the same values. The second is weaker: [such a column is now refused](ignored-columns.md) unless it is named. |
+
+## Read at the close
+
+Someone who wrote none of these changes read the diffs of the judges' corrections and of `lost_energy_has_the_causes_that_the_plant_saw`. Those of MQTT, IEEE 2030.5 and the one rig were read only as the rows above and their changed assertions.

@@ -130,3 +130,33 @@ With 300 controllers, seed 16104 and 24 s, both runs are void. `stops` had 101,4
 | fail-safe, inverter-seconds | none | 0, 0*, 1.5* |
 
 Bytes were unchanged, and memory rose by 1 or 2%. All five deploys were void. One on f1081a54 broke `in_force` 7 times, with 2,044 inverter-seconds of fail-safe, while the plant lagged by 290 ms. Its record was not kept.
+
+## Release 0.6.0, against 1dd232bf
+
+These are of 1,000 controllers on an idle virtual machine, with the builds in turn. [The manual](../docs/performance.md#reaction-times) has the three pairs of 0d0f750b. Its host took time from it during the first two pairs, which made one run of each build void, and both of `busy-faults`.
+So `busy-faults` has no valid run, and its one pair has the new build slower. [A million inverters](a-million-inverters.md#where-the-time-goes) has a table of its own.
+
+| 0d0f750b, one run each | a reaction, in `field-faults` (seed 18303) | the start of that run | a deploy to a calm grid (seed 18313) |
+| --- | --- | --- | --- |
+| **the limit** | 40 to 60 ms | about 1.7 s | about 0.9 s |
+| saved | | 4.2 s | 0.8 s |
+| half | 51 ms | 6.6 s | 1.9 s |
+| 90% | 54 ms | 7.5 s | 2.5 s |
+| 99% | 57 ms, also if a host had failed | | |
+| **the last** | 120 ms, of 2,466 | 8.9 s | 3.1 s |
+| *until the 90%, cores:* | *(the whole run)* | | |
+| boards computing | 5.4 | 9.1 | 5.2 |
+| gateways and physics computing | 7.5 | 10.4 | 7.8 |
+| sending and waking: the kernel, and the relay | 4.6 | 5.0 | 4.7 |
+| idle with a disk pending | 0.0 | 0.1 | 0.7 |
+| idle | 13.7 | 5.0 | 10.5 |
+
+The boards take 7.7 cores with the kernel's share, against 8.1 for 1dd232bf on that seed, so they are no longer dearer. The last 1% of the start were on twelve hosts. A deploy still waits for its area's turn, and what stands in the way is as above.
+
+Three earlier pairs, of b5bc20b6 on seeds 18101 to 18103, had no void run. They showed [a slower failover](bugs/standbys-withheld-news-after-an-echo.md), which is cured.
+
+| | 1dd232bf | b5bc20b6 |
+| --- | --- | --- |
+| healthy p99, ms | 61, 60, 58 | 61, 61, 60 |
+| p99 of those that lost a host | 61, 93, 61 | 87, 101, 247 |
+| boards, cores | 8.3, 8.7, 8.2 | 8.4, 7.9, 7.9 |
