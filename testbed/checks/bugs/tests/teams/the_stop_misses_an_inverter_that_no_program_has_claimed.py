@@ -1,0 +1,28 @@
+"""The only program is a named one, which claims i0 alone. The stop never reaches i1 and i2, though their gateways are up and in reach, and
+it says only that they have "not been reached".
+
+Right: the stop holds every inverter at 0, or says that no program claims these.
+--without: the program claims all three.
+"""
+
+from common import Grid, program
+from rig.story import WITHOUT, main, needs, until
+
+FLEX = """fact queue(inverter; kw: number) at inverter.
+failsafe limit(I, 4) if queue(I, _).
+limit(I, Kw) if queue(I, Kw).
+"""
+
+
+def story(poletop):
+    cluster = Grid(poletop)
+    cluster.deployed("flex", program("program flex.", FLEX))
+    for place in cluster.places if WITHOUT else [0]:
+        cluster.must(f"put queue inverter=i{place} kw=6")
+    needs(lambda: cluster.limits()[0] == 6, "i0's limit")
+    done = cluster.show("stop --reason fire")
+    if not until(lambda: cluster.limits() == [0, 0, 0], 6) and "claim" not in done.said:
+        yield f"under the stop, with every gateway in reach, the limits are {cluster.limits()}: {done.said.splitlines()[-1].strip()}"
+
+
+main(story)
