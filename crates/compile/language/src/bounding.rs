@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dependence::Dependence;
+use crate::unfolding::Found;
 use crate::{Atom, Compare, Expr, HeadTerm, Kind, LIMIT, Number, Program, Relation, RelationId, Role, Rule, RuleId};
 use crate::{Take, Term};
 
@@ -56,19 +57,17 @@ impl Program {
     }
 
     /// The [unfoldings](Program::unfoldings) by which a fact or an own row does so.
-    pub(crate) fn unfolded_bounds(&self) -> Vec<Rule> {
-        let of = |own: OwnRows, by_states: bool| {
+    pub(crate) fn unfolded_bounds(&self) -> Found<Rule> {
+        let mut found = Found::default();
+        for (own, by_states) in [(OwnRows::of_schedules(self), false), (OwnRows::of_all(self), true)] {
             let is_a_cause = |it: &Relation| is_an_order(it) || by_states && is_a_bounding_state(it);
-            let mut all = self.unfoldings_down_to(&own);
-            all.retain(|rule| {
-                self.is_under_a_take(rule)
-                    && self.is_bounded_by_states(rule.head) == by_states
-                    && own.are_all_that_is_read(rule)
-                    && self.first_behind(rule, is_a_cause).is_some()
-            });
-            all
-        };
-        [of(OwnRows::of_schedules(self), false), of(OwnRows::of_all(self), true)].concat()
+            let is_to_unfold = |it: &Rule| self.is_under_a_take(it) && self.is_bounded_by_states(it.head) == by_states;
+            let earlier = found.all.len();
+            self.unfoldings_down_to(&own, is_a_cause, is_to_unfold, &mut found);
+            let is_a_bound = |it: &Rule| own.are_all_that_is_read(it) && self.first_behind(it, is_a_cause).is_some();
+            found.all.extract_if(earlier.., |rule| !is_a_bound(rule)).for_each(drop);
+        }
+        found
     }
 
     /// The names of the outputs whose fail-safes change with their devices' own rows, some perhaps twice.
@@ -165,7 +164,7 @@ impl Program {
     }
 }
 
-fn is_an_order(relation: &Relation) -> bool {
+pub(crate) fn is_an_order(relation: &Relation) -> bool {
     relation.kind == Kind::Fact || relation.role == Role::Schedule
 }
 

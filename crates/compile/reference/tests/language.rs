@@ -172,3 +172,47 @@ fn a_rule_that_pairs_too_many_rows_is_refused() {
     let refusal = run(&rules, "1 1 1", "1 1 1", |_, _| ()).unwrap_err();
     assert!(refusal.to_string().contains("pairs too many rows"), "{refusal}");
 }
+
+/// A tag on `a` gives 0 through a view of so many rules, beside two unions. Every sensor is dead.
+fn failsafe_behind_views(rules: usize, unions: usize) -> Result<f64, Diagnostics> {
+    let mut text = "table bus(id; controller, size: number) at controller. fact tag(bus) at bus.
+        input v(bus; x: number) at bus. output out(bus; x: number) at bus take min.
+        failsafe out(B, 2) if bus(B, _, _). cap(B, min 0) if tag(B)."
+        .to_owned();
+    text.extend((0..rules).map(|n| format!("cap(B, min {n}) if v(B, X), X > {n}.")));
+    for union in 0..unions {
+        text.extend((0..3).map(|n| format!("u{union}(B) if bus(B, _, S), S > -{n}.")));
+        text += &format!("u{union}(B) if v(B, _).");
+    }
+    text += &format!("out(B, X) if cap(B, X){}.", String::from_iter((0..unions).map(|it| format!(", u{it}(B)"))));
+    let program = poletop_language::check("test.rules", &text)?.refusing_hazards()?;
+    let files =
+        [("controller", "id,substation,kind\nk,s,pole\n"), ("bus", "id,controller,size\na,k,1\n"), ("tag", "bus\na\n")];
+    let model = Model::bind(&program, &Grid::parse(files.map(|(name, text)| (name.into(), text.into())))?)?;
+    Ok(Reference::prepare(&program, &model)?.failsafe("out", "a").unwrap().to_f64())
+}
+
+#[test]
+fn a_tag_behind_views_of_many_rules_bounds_the_failsafe_or_the_program_is_refused() {
+    for (rules, unions) in [(4, 2), (200, 0), (70, 4)] {
+        assert_eq!(failsafe_behind_views(rules, unions).unwrap(), 0.0);
+    }
+    assert!(failsafe_behind_views(1, 12).unwrap_err().to_string().contains("too many ways"));
+}
+
+#[test]
+fn a_latch_behind_a_view_of_many_rules_has_a_way_round_it_or_the_program_is_refused() {
+    let latches = |rules: usize, depth: usize| {
+        let mut text = "table bus(id; controller) at controller. table inverter(id; bus) at bus.
+            input v(bus; x: number) at bus. state trip(bus; x: 0..1 starts 0) at bus. next trip(B, 1) if v(B, X), X > 1.
+            output limit(inverter; kw: number) at inverter take min. failsafe limit(I, 2) if inverter(I, _)."
+            .to_owned();
+        text.extend((0..rules).map(|n| format!("c0(I, min {n}) if inverter(I, B), v(B, X), X > {n}.")));
+        text += "c0(I, min 0) if inverter(I, B), trip(B, 1).";
+        text.extend((0..depth).map(|n| format!("c{}(I, X) if c{n}(I, X).", n + 1)));
+        text += &format!("limit(I, X) if c{depth}(I, X).");
+        poletop_language::check("test.rules", &text)?.refusing_hazards().map(|it| it.latches().len())
+    };
+    assert_eq!([latches(2, 0).unwrap(), latches(100, 0).unwrap(), latches(2, 8).unwrap()], [2; 3]);
+    assert!(latches(2, 20).unwrap_err().to_string().contains("too many ways"));
+}

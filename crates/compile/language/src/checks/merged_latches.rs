@@ -17,7 +17,8 @@ const PURPOSE: &str = "as far as it reads a state";
 
 impl Checker<'_> {
     pub(super) fn add_ways_round_merging_views(&mut self) {
-        for (number, Way { steps, last }) in self.program.ways_to_merged_latches().into_iter().enumerate() {
+        let found = self.program.ways_to_merged_latches();
+        for (number, Way { steps, last }) in self.refusing_what_is_given_up(found).into_iter().enumerate() {
             let mut copy = within_its_ranges(&self.program.rules[last]);
             for (reader, at) in steps.into_iter().rev() {
                 let head = self.add_view_like(copy.head, &format!("latched{number}"));

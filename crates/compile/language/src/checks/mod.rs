@@ -9,6 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::files::File;
 use crate::syntax::tree::{self, Tree};
+use crate::unfolding::Found;
 use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Type, syntax};
 
 mod aliases;
@@ -112,9 +113,25 @@ pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
 impl Checker<'_> {
     /// They change no computed setpoint, and each evaluator bounds fail-safes by them as by any other rule.
     fn add_unfolded_bounds(&mut self) {
-        for rule in self.program.unfolded_bounds() {
+        let found = self.program.unfolded_bounds();
+        for rule in self.refusing_what_is_given_up(found) {
             self.add_implied(crate::Rule { is_unfolded: true, ..rule }, "as far as it reads no sensor");
         }
+    }
+
+    /// A program that is in force already keeps what has been found.
+    fn refusing_what_is_given_up<T>(&mut self, Found { all, given_up }: Found<T>) -> Vec<T> {
+        for rule in given_up {
+            let output = self.name(self.program.rules[rule].head);
+            let title = format!("in fail-safe, `{output}` might ignore a fact, a schedule or a state");
+            let error = self
+                .error(title, self.written[rule].head.span, "there are too many ways through the views that this reads")
+                .help(format!("give each such limit a rule of its own for `{output}`, and keep it out of the views that read sensors"));
+            if !self.program.hazards.is_full() {
+                self.program.hazards.push(error);
+            }
+        }
+        all
     }
 
     fn error(&self, title: impl Into<String>, span: Span, label: impl Into<String>) -> Diagnostic {
