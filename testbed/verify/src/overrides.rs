@@ -94,6 +94,7 @@ impl<'a> Overrides<'a> {
             devices: it.devices().filter(|device| it.must_cover(device, revision, span.0)).cloned().collect(),
             at_least: it.terms.allowed.at_least,
             at_most: it.terms.allowed.at_most,
+            is_a_stop: it.terms.name == poletop_plan::overrides::STOP,
         };
         self.imposed.iter().filter(|it| it.must_last(span)).map(for_the_reference).collect()
     }

@@ -6,7 +6,7 @@ use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::overrides::Stop;
+use crate::overrides::{Allowed, LIMIT, Stop};
 
 /// What a gateway does with an output when no rule speaks for it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +155,12 @@ impl OutputKind {
 
     pub fn stop(&self) -> Stop {
         if let OutputKind::Leased { stop, .. } = self { *stop } else { Stop::Never }
+    }
+
+    /// Where a stop holds an output of this name, unless it leaves that running.
+    pub fn stopped(&self, output: &str) -> Option<Allowed> {
+        let failsafe = Some(self.failsafe()?);
+        if output == LIMIT { Some(Allowed::NO_POWER) } else { self.stop().allowed(failsafe) }
     }
 
     /// The value that a leased output falls back to. The other kinds have none.

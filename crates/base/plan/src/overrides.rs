@@ -103,9 +103,10 @@ impl Allowed {
     pub const ANYTHING: Allowed = Allowed { at_least: None, at_most: None };
     pub const NO_POWER: Allowed = Allowed { at_least: None, at_most: Some(Number::ZERO) };
 
-    pub fn and(self, other: Allowed) -> Allowed {
-        let at_most = self.at_most.into_iter().chain(other.at_most).min();
-        Allowed { at_least: self.at_least.max(other.at_least), at_most }
+    /// Whether it allows nothing that the other forbids.
+    pub fn is_within(self, other: Allowed) -> bool {
+        let is_below = |most| self.at_most.is_some_and(|own| own <= most);
+        self.at_least >= other.at_least && other.at_most.is_none_or(is_below)
     }
 
     /// Where the two disagree, `at_least` yields.
@@ -124,9 +125,19 @@ impl Allowed {
     }
 }
 
-impl FromIterator<Allowed> for Allowed {
-    fn from_iter<T: IntoIterator<Item = Allowed>>(each: T) -> Allowed {
-        each.into_iter().fold(Allowed::ANYTHING, Allowed::and)
+/// The bounds of one output of one device, under these overrides as [applied](Override::applied_to) to it. The tightest hold,
+/// and no other takes it outside a stop's.
+pub fn bounds_of<'a>(overrides: impl IntoIterator<Item = &'a Override>) -> Allowed {
+    let [mut stops, mut others] = [Allowed::ANYTHING; 2];
+    for Override { name, allowed, .. } in overrides {
+        let all = if [STOP, LOST_STOP].contains(&&**name) { &mut stops } else { &mut others };
+        all.at_least = all.at_least.max(allowed.at_least);
+        all.at_most = all.at_most.into_iter().chain(allowed.at_most).min();
+    }
+    let within_the_stop = |bound: Option<Number>| bound.map(|it| stops.bound(it));
+    Allowed {
+        at_least: within_the_stop(others.at_least).or(stops.at_least),
+        at_most: within_the_stop(others.at_most).or(stops.at_most),
     }
 }
 
@@ -149,6 +160,10 @@ pub fn spell_bounds(at_least: Option<&str>, at_most: Option<&str>) -> String {
 }
 
 impl Piece {
+    pub fn is_everywhere(&self) -> bool {
+        !matches!(self.reach, Reach::Devices(_))
+    }
+
     /// There are none if it is for every device.
     pub fn covers(&self) -> &[Cover] {
         if let Reach::Devices(covers) = &self.reach { covers } else { &[] }
@@ -156,7 +171,35 @@ impl Piece {
 
     pub fn bounds(&self, device: &DeviceName, output: &str) -> bool {
         let has_it = |cover: &Cover| cover.table == device.table && cover.ids.contains(&device.id);
-        (self.of.output == output || self.of.is_a_stop())
-            && (self.reach == Reach::Everywhere || self.covers().iter().any(has_it))
+        (self.of.output == output || self.of.is_a_stop()) && (self.is_everywhere() || self.covers().iter().any(has_it))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn number(value: i64) -> Number {
+        Number::from_integer(value).unwrap()
+    }
+
+    fn terms(name: &str, at_least: Option<i64>, at_most: Option<i64>) -> Override {
+        let [at_least, at_most] = [at_least, at_most].map(|it| it.map(number));
+        let (name, output, allowed) = (name.into(), "discharge".into(), Allowed { at_least, at_most });
+        Override { name, owner: String::new(), reason: String::new(), output, allowed, until_unix_s: None }
+    }
+
+    #[test]
+    fn a_stop_bounds_whatever_the_other_overrides_give() {
+        let ends = || [None, Some(-5), Some(0), Some(2), Some(5)];
+        for stop in [(None, Some(0)), (Some(0), Some(0)), (Some(0), Some(3)), (Some(-3), Some(0)), (Some(1), Some(1))] {
+            for (least, most) in ends().into_iter().flat_map(|least| ends().map(|most| (least, most))) {
+                let all = [terms("a", least, None), terms(STOP, stop.0, stop.1), terms("b", None, most)];
+                for value in (-9..9).map(number) {
+                    let expected = all[1].allowed.bound(all[2].allowed.bound(all[0].allowed.bound(value)));
+                    assert_eq!(bounds_of(&all).bound(value), expected, "{all:?}");
+                }
+            }
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! The most that a rule can give, whatever its readings are.
+//! The least and the most that a rule can give, whatever its readings are.
 
 use std::collections::BTreeSet;
 
@@ -33,15 +33,14 @@ impl Ceiling {
         Ceiling { columns, variables, assignments, value }
     }
 
-    /// `None` if readings can make it as large as they like.
-    pub fn given(&self, columns: impl Iterator<Item = Number>) -> Option<Number> {
+    /// The least and the most. Either is `None` if readings can take it as far as they like.
+    pub fn given(&self, columns: impl Iterator<Item = Number>) -> [Option<Number>; 2] {
         let mut variables = vec![ANY; self.variables];
         variables.extend(columns.map(|it| [it.to_f64(); 2]));
         for (variable, expr) in &self.assignments {
             variables[*variable] = interval(expr, &variables);
         }
-        let [_, most] = interval(&self.value, &variables);
-        most.is_finite().then(|| Number::from_f64(most))
+        interval(&self.value, &variables).map(|end| end.is_finite().then(|| Number::from_f64(end)))
     }
 }
 

@@ -23,6 +23,7 @@ mod skeleton;
 mod table;
 mod together;
 mod topology;
+mod withdrawn;
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -37,7 +38,7 @@ pub use depends::Outline;
 pub use explain::{Candidate, Explanation};
 pub use overrides::Override;
 pub use prepare::Recalled;
-pub use restraints::{Restraint, restraints};
+pub use restraints::{Held, Restraint, restraints};
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;
 use table::{Cell, Tables};

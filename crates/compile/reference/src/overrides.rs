@@ -12,6 +12,7 @@ pub struct Override {
     pub devices: BTreeSet<String>,
     pub at_least: Option<Number>,
     pub at_most: Option<Number>,
+    pub is_a_stop: bool,
 }
 
 impl Run<'_, '_> {
@@ -21,10 +22,13 @@ impl Run<'_, '_> {
         self
     }
 
-    /// Every `at_most` comes after every `at_least`, and so wins.
+    /// Every `at_most` comes after every `at_least`, and so wins. The stops come after all the others.
     pub fn bounded(&self, output: &str, device: &str, value: Number) -> Number {
         let its = self.overrides.iter().filter(|it| it.output == output && it.devices.contains(device));
-        let raised = its.clone().filter_map(|it| it.at_least).fold(value, Number::max);
-        its.filter_map(|it| it.at_most).fold(raised, Number::min)
+        [false, true].into_iter().fold(value, |value, are_stops| {
+            let these = its.clone().filter(|it| it.is_a_stop == are_stops);
+            let raised = these.clone().filter_map(|it| it.at_least).fold(value, Number::max);
+            these.filter_map(|it| it.at_most).fold(raised, Number::min)
+        })
     }
 }

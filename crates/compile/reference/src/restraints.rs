@@ -1,67 +1,111 @@
-//! The devices that facts hold down, as far as that can be told with no reading.
+//! The devices that facts and schedules hold, as far as that can be told with no reading.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{HeadTerm, Kind, Model, Number, Program, RelationId, Rule, RuleId, Take, Term};
+use poletop_language::{HeadTerm, Kind, LIMIT, Model, Number, Program, RelationId, Role, Rule, RuleId, Take, Term};
 
 use crate::ceiling::{Ceiling, is_known};
 use crate::clause::Clause;
 use crate::derive::Derivation;
 use crate::limits::Limits;
 use crate::prepare::static_views;
+use crate::withdrawn::{is_unconditional, possible_rules};
 
-/// With the rows of the fact some rule can give the device this value, and without them that rule does not give it so little.
+/// With the rows of the fact or the schedule, some rule or the fail-safe can hold the device at this value. Without them it does not.
 #[derive(Clone, Debug)]
 pub struct Restraint {
     pub fact: String,
-    pub device: String,
-    pub value: Number,
+    /// `None` if the analysis has given up, so that it may hold any device at any value.
+    pub held: Option<Held>,
 }
 
-/// The lowest ceiling that each rule gives each device.
-type Candidates = BTreeMap<(String, RuleId), Number>;
+#[derive(Clone, Debug)]
+pub struct Held {
+    pub device: String,
+    pub value: Number,
+    /// To take it beyond either is to overrule those rows.
+    pub least: Option<Number>,
+    pub most: Option<Number>,
+}
 
+/// What each rule gives each device: the highest floor of its bindings, and the lowest ceiling.
+type Candidates = BTreeMap<(String, RuleId), [Option<Number>; 2]>;
+
+/// The model may give a schedule rows, and several for a device. Each counts as if it were in force.
 pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Vec<Restraint> {
-    if program.relations[output].kind == (Kind::Output { take: Some(Take::Max) }) {
-        return Vec::new();
-    }
-    // A fail-safe holds a device down only if a fact can take its candidates away.
-    let is_static = |relation: RelationId| !program.relations[relation].live;
-    let own = || program.rules.iter().enumerate().filter(|(_, rule)| rule.head == output);
-    let can_withdraw = own().any(|(_, rule)| !rule.failsafe && rule.negated.iter().any(|it| is_static(it.relation)));
-    let (mut cut_down, mut rules) = (program.clone(), Vec::new());
-    for (id, rule) in own().filter(|(_, rule)| can_withdraw || !rule.failsafe) {
-        if let Some((rule, ceiling)) = without_readings(program, rule) {
-            cut_down.rules[id] = rule;
-            rules.push((id, ceiling));
-        }
-    }
-    for rule in program.unfoldings().iter().filter(|rule| rule.head == output) {
-        if let Some((rule, ceiling)) = without_readings(program, rule) {
+    let Kind::Output { take } = program.relations[output].kind else { return Vec::new() };
+    let is_an_order = |&it: &RelationId| {
+        let relation = &program.relations[it];
+        (relation.kind == Kind::Fact || relation.role == Role::Schedule) && !model.rows[it].is_empty()
+    };
+    let orders = Vec::from_iter(program.relations_behind([output]).into_iter().filter(is_an_order));
+    let (mut cut_down, mut rules, unfoldings) = (program.clone(), Vec::new(), program.unfoldings(output));
+    cut_down.relations.iter_mut().filter(|it| it.role == Role::Schedule).for_each(|it| it.live = false);
+    for rule in program.rules.iter().filter(|rule| rule.head == output).chain(&unfoldings.all) {
+        if let Some((rule, ceiling)) = without_readings(&cut_down, rule) {
             rules.push((cut_down.rules.len(), ceiling));
             cut_down.rules.push(rule);
         }
     }
     let read = rules.iter().flat_map(|&(id, _)| cut_down.rules[id].reads()).map(|atom| atom.relation);
     let behind = cut_down.relations_behind(read);
-    let facts = Vec::from_iter(behind.iter().copied().filter(|&it| program.relations[it].kind == Kind::Fact));
-    let mut with = |is_kept: &dyn Fn(RelationId) -> bool| {
-        let hidden = facts.iter().filter(|&&fact| !is_kept(fact));
+    let negated = program.rules.iter().filter(|it| !it.failsafe && !program.abstains).flat_map(|it| &it.negated);
+    let negated = program.relations_behind(negated.map(|atom| atom.relation));
+    let mut with = |is_kept: &dyn Fn(RelationId) -> bool, needs_the_rules: bool| {
+        let hidden = orders.iter().filter(|&&fact| !is_kept(fact));
         let hidden = Vec::from_iter(hidden.map(|&fact| (fact, std::mem::take(&mut model.rows[fact]))));
-        let least = least_candidates(&cut_down, &model, &rules, &behind);
+        let possible = needs_the_rules.then(|| possible_rules(program, &model, output)).flatten();
+        let found = (candidates(&cut_down, &model, &rules, &behind), possible.unwrap_or_default());
         hidden.into_iter().for_each(|(fact, rows)| model.rows[fact] = rows);
-        least
+        found
     };
-    let (all, none, mut found) = (with(&|_| true), with(&|_| false), Vec::new());
-    for &fact in &facts {
+    let can_withdraw = orders.iter().any(|fact| negated.contains(fact));
+    let ((all, possible), (none, unhindered)) = (with(&|_| true, can_withdraw), with(&|_| false, can_withdraw));
+    let (is_limit, mut found) = (program.relations[output].name == LIMIT, Vec::new());
+    for &fact in &orders {
+        let name = &program.relations[fact].name;
+        let mut add = |held| found.push(Restraint { fact: name.clone(), held });
+        let Some(all) = all.as_ref().filter(|_| unfoldings.given_up.is_empty()) else {
+            add(None);
+            continue;
+        };
         // Where two facts hold one device, neither is missed.
-        let (others, alone) = (with(&|it| it != fact), with(&|it| it == fact));
-        for (key @ (device, _), &value) in &all {
-            let lowers = |with: &Candidates, without: &Candidates| {
-                with.get(key).is_some_and(|held| without.get(key).is_none_or(|free| held < free))
+        let can_withdraw = negated.contains(&fact);
+        let (others, alone) = (with(&|it| it != fact, can_withdraw), with(&|it| it == fact, can_withdraw));
+        let is_withdrawn = |device: &String| {
+            let is_left = |with: &BTreeMap<_, BTreeSet<_>>, rule| with.get(device).is_some_and(|it| it.contains(&rule));
+            let loses = |with, without: &BTreeMap<_, BTreeSet<_>>| {
+                without.get(device).into_iter().flatten().any(|&rule| !is_left(with, rule))
             };
-            if lowers(&all, &others) || lowers(&alone, &none) {
-                found.push(Restraint { fact: program.relations[fact].name.clone(), device: device.clone(), value });
+            can_withdraw
+                && (loses(&possible, &others.1) || loses(&alone.1, &unhindered))
+                && !possible.get(device).into_iter().flatten().any(|&it| is_unconditional(program, &program.rules[it]))
+        };
+        for (key @ (device, rule), &ends) in all {
+            let is_a_failsafe = cut_down.rules[*rule].failsafe;
+            for (side, value) in [Take::Max, Take::Min].into_iter().zip(ends).filter_map(|(side, it)| Some((side, it?)))
+            {
+                let end = |of: &Option<Candidates>| of.as_ref()?.get(key)?[usize::from(side == Take::Min)];
+                let tightens = |with: Option<Number>, without: Option<Number>| {
+                    let is_tighter = |held, free| if side == Take::Min { held < free } else { held > free };
+                    with.is_some_and(|held| without.is_none_or(|free| is_tighter(held, free)))
+                };
+                let holds = match is_a_failsafe {
+                    true => is_withdrawn(device),
+                    false => tightens(Some(value), end(&others.0)) || tightens(end(&alone.0), end(&none)),
+                };
+                // A `take` lets other rules pass it on one side. That overrules it only by starting what it keeps still.
+                let is_firm = take.is_none_or(|take| take == side) || is_a_failsafe && is_limit;
+                let (least, most) = match side {
+                    Take::Min if is_firm => (None, Some(value)),
+                    _ if is_limit => continue,
+                    Take::Max if is_firm => (Some(value), None),
+                    Take::Min => (None, Some(value.max(value.negated()))),
+                    Take::Max => (Some(value.min(value.negated())), None),
+                };
+                if holds {
+                    add(Some(Held { device: device.clone(), value, least, most }));
+                }
             }
         }
     }
@@ -72,7 +116,8 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
 ///
 /// `None` if its device comes from readings.
 fn without_readings(program: &Program, rule: &Rule) -> Option<(Rule, Ceiling)> {
-    let mut rule = rule.clone();
+    // A binding that faults then gives nothing, and hides no other.
+    let mut rule = Rule { is_unfolded: true, ..rule.clone() };
     rule.atoms.retain(|atom| !program.relations[atom.relation].live);
     let variable = |term: &Term| if let Term::Variable(variable) = term { Some(*variable) } else { None };
     let mut bound = BTreeSet::from_iter(rule.atoms.iter().flat_map(|atom| &atom.terms).filter_map(variable));
@@ -88,27 +133,26 @@ fn without_readings(program: &Program, rule: &Rule) -> Option<(Rule, Ceiling)> {
     is_known(rule.terms[0].expr(), &bound).then_some((rule, ceiling))
 }
 
-/// There are none if the views beneath the rules cannot be run.
-fn least_candidates(
+/// `None` if the views beneath the rules cannot be run.
+fn candidates(
     program: &Program,
     model: &Model,
     rules: &[(RuleId, Ceiling)],
     behind: &BTreeSet<RelationId>,
-) -> Candidates {
+) -> Option<Candidates> {
     let strata = Vec::from_iter(program.strata.iter().filter(|stratum| behind.contains(&stratum.relations[0])));
-    let (limits, mut least) = (Limits::of_grid(model), Candidates::new());
-    let Ok(mut tables) = static_views(program, model, &strata, &BTreeMap::new(), limits) else { return least };
+    let (limits, mut all) = (Limits::of_grid(model), Candidates::new());
+    let mut tables = static_views(program, model, &strata, &BTreeMap::new(), limits).ok()?;
     let clauses = Vec::from_iter(rules.iter().map(|&(rule, _)| Clause::whole(program, rule)));
     clauses.iter().for_each(|clause| clause.index(&mut tables));
     let mut derivation = Derivation::bounded(limits, tables);
     for (clause, (rule, ceiling)) in clauses.iter().zip(rules) {
         derivation.each_head(clause, &clause.join, 0, |row, _| {
-            if let Some(most) = ceiling.given(row[1..].iter().map(|cell| cell.number())) {
-                let known = least.entry((row[0].text().to_owned(), *rule)).or_insert(most);
-                *known = most.min(*known);
-            }
+            let [least, most] = ceiling.given(row[1..].iter().map(|cell| cell.number()));
+            let [floor, top] = all.entry((row[0].text().to_owned(), *rule)).or_default();
+            (*floor, *top) = (least.max(*floor), most.into_iter().chain(*top).min());
             false
         });
     }
-    least
+    derivation.outgrown.is_none().then_some(all)
 }

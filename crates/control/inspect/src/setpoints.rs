@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::Bounds;
 use poletop_language::Number;
-use poletop_plan::overrides::{Allowed, Override};
+use poletop_plan::overrides::{Allowed, Override, bounds_of};
 use poletop_plan::{Command, DeviceName, Label, OutputKind};
 use poletop_protocol::report::{self, OutputReport, Report};
 
@@ -38,7 +38,7 @@ impl From<Setpoint> for Standing {
 }
 
 fn allowed(reported: &OutputReport) -> Allowed {
-    reported.overrides.iter().map(|it| it.allowed).collect()
+    bounds_of(&reported.overrides)
 }
 
 impl From<&Override> for Bound {
@@ -70,7 +70,7 @@ impl Output {
     /// but under a long lease it may well have its last value still.
     /// `None` for a state.
     pub fn standing(&self, reported: Option<&OutputReport>, world: &Atlas, saved: &Bounds) -> Option<Standing> {
-        let bounds = Allowed::from_iter(self.overrides(reported, world, saved).iter().map(|it| it.allowed));
+        let bounds = bounds_of(&self.overrides(reported, world, saved));
         // Only its gateway knows a fail-safe that a schedule or a state bounds.
         let known = self.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
         let is_long = |claim: &Output| world.programs.named(&claim.program).is_some_and(|it| it.timing.is_long());

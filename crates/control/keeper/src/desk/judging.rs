@@ -10,7 +10,7 @@ use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
 use crate::target::Target;
 use crate::text::shortened;
-use crate::{Answer, Change, Keeper, Record, Request, RetiredKeys, Ticket, remits, signing_again};
+use crate::{Answer, Change, Chore, Keeper, Record, Request, RetiredKeys, Ticket, remits, signing_again};
 
 /// Of a record's description. Its statement has the whole change.
 const WHAT_BYTES: usize = 1_000;
@@ -136,17 +136,37 @@ impl Keeper {
     }
 
     fn gather(&mut self, first: Asked) -> Vec<Asked> {
-        let (is_open, mut batch) = (first.1.change.is_of_a_fact(), vec![first]);
-        let fits = |keeper: &Keeper, next: &Request| next.change.is_of_a_fact() && keeper.objection(next).is_none();
+        let may_share =
+            |keeper: &Keeper, it: &Change| it.is_of_a_fact() && !keeper.could_bring_devices_under_an_override(it);
+        let (is_open, mut batch) = (may_share(self, &first.1.change), vec![first]);
+        let fits =
+            |keeper: &Keeper, next: &Request| may_share(keeper, &next.change) && keeper.objection(next).is_none();
         while is_open && let Some(next) = self.take_request(&batch, fits) {
             batch.push(next);
         }
         batch
     }
 
+    /// No other change is judged meanwhile.
+    pub(super) fn guard_overrides(&mut self, batch: Vec<Asked>, result: Result<Product, String>) {
+        let guard =
+            result.as_ref().ok().and_then(|product| self.guard_of_overrides(&batch[0].1.change, &product.edits));
+        let Some(guard) = guard else { return self.guard_schedules(batch, result) };
+        self.desk.job = Some((Purpose::Judge(batch), self.now));
+        self.chore(
+            2 * Chore::BRIEF,
+            || result.and_then(guard),
+            |keeper, result| {
+                if let Some((Purpose::Judge(batch), _)) = keeper.desk.job.take() {
+                    keeper.guard_schedules(batch, result);
+                }
+            },
+        );
+    }
+
     /// The job has accepted the first few of the batch, or refused the very first.
     pub(super) fn finish_judging(&mut self, mut batch: Vec<Asked>, result: Result<Product, String>) {
-        if result.as_ref().is_ok_and(|product| product.assumes_no_stop) && self.has_logged_a_stop() {
+        if result.as_ref().is_ok_and(|product| product.assumes_no_stop) && self.knows_of_a_stop() {
             return self.desk.requests.put_back(batch);
         }
         // Only the first can be refused. Any others are single rows, which the margin allows for.
@@ -161,7 +181,6 @@ impl Keeper {
         match result {
             Ok(mut product) => {
                 product.warnings.extend(batch.iter().filter_map(|(_, request)| self.doubt(&request.change)));
-                product.warnings.extend(product.edits.iter().filter_map(|edit| self.warning_of_an_override(edit)));
                 let each = batch.into_iter().map(|(ticket, request)| self.entry_for(ticket, request));
                 self.save(each.collect(), product);
             }

@@ -238,7 +238,7 @@ impl Keeper {
         Job {
             task,
             overrides: if may_deploy { self.outlines_of_overrides() } else { Vec::new() },
-            has_a_stop: self.has_logged_a_stop(),
+            has_a_stop: self.knows_of_a_stop(),
             unix_s: self.clock.wall.as_secs(),
             history,
             content: ahead.content.clone(),
@@ -259,7 +259,7 @@ impl Keeper {
         }
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
-            Purpose::Judge(batch) => self.guard_schedules(batch, result),
+            Purpose::Judge(batch) => self.guard_overrides(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Replan => self.finish_replanning(result),
             Purpose::Moot => {}

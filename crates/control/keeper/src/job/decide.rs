@@ -10,7 +10,6 @@ use poletop_plan::{Contact, KeyGeneration, ProgramName, Revision, SignedRevocati
 use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, open_for, puts, spelt, stack_of};
 use crate::ledger::{Content, Edit, Fact, GridModel, NewTexts, listed};
-use crate::overrides::Outline;
 use crate::target::Target;
 use crate::{Change, ProgramText, Request, remits, signing_again, spell};
 
@@ -21,7 +20,6 @@ const NO_SHADOW: &str = "there is no shadow program";
 
 pub struct Judge<'a> {
     pub content: &'a Content,
-    pub overrides: &'a [Outline],
     /// What the change would be saved as.
     pub revision: Revision,
     /// On the keepers' clock.
@@ -44,7 +42,7 @@ impl Judge<'_> {
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::stranding::check(self.content, &deploy, self.revision)?;
-        super::shelving::check(self.content, self.overrides, &deploy, self.revision, &shelve)?;
+        super::shelving::check(self.content, &deploy, self.revision, &shelve)?;
         super::moving::note_moves(self.content, deploy, self.revision)
     }
 

@@ -1,6 +1,7 @@
 //! The slow work, done off the keeper's thread: judging a change, compiling, and sealing.
 
 mod addresses;
+mod before;
 mod decide;
 mod departures;
 mod leaving;
@@ -28,6 +29,7 @@ use poletop_language::{Diagnostics, Model, Program};
 use poletop_plan::{Contact, OperatorRevocation, ProgramName, Revision, SealedSlice, Slice};
 use serde::{Deserialize, Serialize};
 
+use self::before::Before;
 pub(crate) use self::decide::Judge;
 use self::decide::{doubt_of_revoking, locate_keepers, needless_deletes, uncovered};
 pub(crate) use self::departures::revoked_gateways_brought_back;
@@ -40,7 +42,6 @@ pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
 pub use self::trial::check_central_run;
 use self::trial::{Trials, is_remade};
-use self::unclaimed::Claims;
 use crate::footprint::Size;
 use crate::ledger::{Content, DroppedOutput, Edit, LineageChange};
 use crate::overrides::{Outline, growth};
@@ -73,7 +74,7 @@ pub struct Job {
     /// For a restore: the leader's calendar, and as much of its history as is needed, oldest first.
     pub(crate) unix_s: u64,
     pub(crate) history: Vec<crate::Record>,
-    /// Those that a deploy could give more devices, or set against a fact.
+    /// Those that a deploy could give more devices.
     pub(crate) overrides: Vec<Outline>,
     pub(crate) has_a_stop: bool,
 }
@@ -151,7 +152,7 @@ pub(crate) struct Product {
     pub left: Vec<DroppedOutput>,
     /// For a deploy, the pieces that overrides will gain by it.
     pub gained_by_overrides: Size,
-    /// It is a deploy that could loosen a stop, and was judged while none was in force.
+    /// It was judged while no stop was in force, and must be judged again if one is.
     pub assumes_no_stop: bool,
     /// Why the boards cannot keep the promises with the plan, if they cannot. Only the job itself reads it.
     #[serde(skip)]
@@ -232,7 +233,7 @@ impl Job {
     }
 
     fn gained_by_overrides(&self, edits: &[Edit]) -> Size {
-        let deploy = edits.iter().find(|edit| edit.is_deploy() && !self.overrides.iter().all(Outline::is_a_stop));
+        let deploy = edits.iter().find(|edit| edit.is_deploy() && !self.overrides.is_empty());
         let gained = |edit: &Edit| growth(&self.overrides, &self.content, &self.after(edits), edit.is_rollback());
         deploy.and_then(gained).unwrap_or_default()
     }
@@ -241,7 +242,7 @@ impl Job {
     fn decide(&self, changes: Vec<Request>) -> Result<Vec<Edit>, Diagnostics> {
         let mut edits: Vec<Edit> = Vec::new();
         for (change, revision) in changes.into_iter().zip(self.revisions()) {
-            let judge = Judge { content: &self.after(&edits), overrides: &self.overrides, revision, time: self.time };
+            let judge = Judge { content: &self.after(&edits), revision, time: self.time };
             match judge.decide(change) {
                 Ok(edit) if edits.iter().all(|earlier| earlier.key() != edit.key()) => edits.push(edit),
                 Err(refusal) if edits.is_empty() => return Err(refusal),
@@ -286,7 +287,11 @@ impl Job {
             // These must be saved even if this keeper could not compile what is in force.
             [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {
-                let claims = Claims::before(edits, [&self.content, &content], planner);
+                let could_leave_any = unclaimed::could_leave_any(edits, [&self.content, &content]);
+                let must_heed_a_stop = edits.iter().any(|it| it.is_deploy() || it.is_a_put_or_a_delete());
+                product.assumes_no_stop = must_heed_a_stop && !self.has_a_stop;
+                let is_stopped = must_heed_a_stop && self.has_a_stop;
+                let before = (could_leave_any || is_stopped).then(|| Before::of(&self.content, planner)).flatten();
                 let ((overview, model), options) = (content.open()?, options(&content));
                 let grid = planner.sheets.apply(&overview, model, &content.facts)?;
                 let catalogue = content.programs.clone();
@@ -308,16 +313,15 @@ impl Job {
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
-                product.left = claims.map(|claims| claims.lost_in(plan, &content, &grid)).unwrap_or_default();
+                if let Some(before) = before.as_ref().filter(|_| could_leave_any) {
+                    product.left = unclaimed::left(&before.compare(plan), &content, &grid);
+                }
                 if !product.left.is_empty() {
                     product.left.iter().for_each(|output| content.leave(output.clone()));
                     plan = planner.compiler.plan_all(programs, &grid, &self::options(&content), &|_, _| Ok(()))?;
                 }
-                if stopping::could_loosen(edits, &self.content, programs) {
-                    product.assumes_no_stop = !self.has_a_stop;
-                    if !product.assumes_no_stop {
-                        stopping::check(&self.content, plan)?;
-                    }
+                if let Some(before) = before.filter(|_| is_stopped) {
+                    stopping::check(&before.compare(plan), &grid)?;
                 }
                 let lot = if let [Edit::RevokeOperator(operator)] = edits { Some(operator.as_str()) } else { None };
                 let (mut entries, mut lineage) = (plan.entries.clone(), plan.lineage.clone());

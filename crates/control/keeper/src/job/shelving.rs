@@ -14,7 +14,6 @@ use poletop_plan::Revision;
 use super::narrowing::narrowed_rule;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, stacks};
 use crate::ledger::{Content, Edit};
-use crate::overrides::{Outline, overruled_anew};
 use crate::spell;
 
 /// Rows of one fact that lose their effect, or patches of one file that are undone.
@@ -27,7 +26,6 @@ pub struct Shelved {
 
 pub(super) fn check(
     before: &Content,
-    overrides: &[Outline],
     deploy: &Edit,
     revision: Revision,
     allowed: &[String],
@@ -37,8 +35,7 @@ pub(super) fn check(
     }
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
-    let overruled = overruled_anew(overrides, before, &after);
-    consent_to(shelved(before, &after).into_iter().chain(overruled).collect(), allowed)
+    consent_to(shelved(before, &after), allowed)
 }
 
 /// Refuses those that the operator has not allowed.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use poletop_plan::DeviceName;
 use poletop_plan::directive::Subject;
-use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
+use poletop_plan::overrides::{Allowed, Override, Piece, bounds_of};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -31,12 +31,12 @@ impl PartialEq for Bounds {
 impl Bounds {
     /// Whether any is on some rows, and not on every device.
     pub fn has_any_on_rows(&self) -> bool {
-        self.pieces.iter().any(|(_, piece)| piece.reach != Reach::Everywhere)
+        self.pieces.iter().any(|(_, piece)| !piece.is_everywhere())
     }
 
-    /// One for each piece.
-    pub(crate) fn outlines(&self) -> Vec<crate::overrides::Outline> {
-        self.pieces.iter().map(|(_, piece)| crate::overrides::Outline::of_a_piece(piece)).collect()
+    pub(crate) fn each_in_pieces(&self) -> Vec<Vec<&Piece>> {
+        let each = self.pieces.chunk_by(|one, next| one.0 == next.0);
+        each.map(|its| its.iter().map(|(_, piece)| &**piece).collect()).collect()
     }
 
     /// Each comes once, with what it says of this output, which a stop holds within those bounds.
@@ -49,14 +49,14 @@ impl Bounds {
     }
 
     pub fn allowed(&self, device: &DeviceName, output: &str, stopped: Option<Allowed>) -> Allowed {
-        self.overrides_of(device, output, stopped).into_iter().map(|it| it.allowed).collect()
+        bounds_of(&self.overrides_of(device, output, stopped))
     }
 
     fn index(&self) -> BTreeMap<Option<Arc<str>>, Vec<usize>> {
         let mut by_id = BTreeMap::<_, Vec<_>>::new();
         for (place, (_, piece)) in self.pieces.iter().enumerate() {
             let named = piece.covers().iter().flat_map(|cover| &cover.ids).cloned().map(Some);
-            for id in named.chain((piece.reach == Reach::Everywhere).then_some(None)) {
+            for id in named.chain(piece.is_everywhere().then_some(None)) {
                 by_id.entry(id).or_default().push(place);
             }
         }

@@ -179,7 +179,7 @@ impl Content {
         if edit.changes_the_plan() {
             self.planned = revision;
         }
-        if self.changes_a_fact(&edit, |fact| self.programs.checked().iter().any(|it| it.switches_by(fact))) {
+        if self.changes_a_fact(&edit, |fact| self.is_switched_by(fact)) {
             self.switched = revision;
         }
         let model_in_force = self.deploys.last().map(|deploy| deploy.model).unwrap_or_default();
@@ -240,6 +240,11 @@ impl Content {
             }
             Edit::Replan => {}
         }
+    }
+
+    /// Whether its rows can move a device to another feeder.
+    pub fn is_switched_by(&self, fact: &str) -> bool {
+        self.programs.checked().iter().any(|program| program.switches_by(fact))
     }
 
     /// Whether the edit is of the rows of such a fact.
@@ -424,6 +429,10 @@ impl Edit {
             Edit::Delete { delete, .. } => Some((&delete.relation, &delete.key)),
             _ => None,
         }
+    }
+
+    pub fn is_a_put_or_a_delete(&self) -> bool {
+        matches!(self, Edit::Put(_) | Edit::Lift { .. } | Edit::Delete { .. })
     }
 
     pub fn is_rollback(&self) -> bool {

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 use super::facts::{Layer, Stack};
 use super::{Bounds, Catalogue, Content, DroppedOutput, Edit, Edition, Ledger, Line, facts};
 use crate::job::{Judge, Shelved};
+use crate::overrides::{Orders, escaped, overruled_anew};
 use crate::target::Target;
 use crate::{Change, ProgramText, Request, SavedSchedules};
 
@@ -214,7 +215,7 @@ impl Snapshot {
     /// change that passes here may still be refused for its plan.
     pub fn after(&self, change: Change) -> Result<Snapshot, Diagnostics> {
         let (revision, time) = (Revision(self.revision.0 + 1), self.time);
-        let judge = Judge { content: &self.content, overrides: &self.overrides.outlines(), revision, time };
+        let judge = Judge { content: &self.content, revision, time };
         let edit = judge.decide(Request::unsigned("", change))?;
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
@@ -259,8 +260,12 @@ impl Snapshot {
 
     /// The facts with rows that had an effect then, and have lost it.
     pub fn shelved_since(&self, earlier: &Snapshot) -> Vec<Shelved> {
-        let overruled = crate::overrides::overruled_anew(&self.overrides.outlines(), &earlier.content, &self.content);
-        crate::job::shelved(&earlier.content, &self.content).into_iter().chain(overruled).collect()
+        let (overrides, contents) = (self.overrides.each_in_pieces(), [&*earlier.content, &*self.content]);
+        // Only the leader is asked about schedules.
+        let schedules = &super::Schedules::default();
+        let overruled = overruled_anew(&overrides, contents.map(|content| Orders { content, schedules, now_s: 0 }));
+        let lost = overruled.into_iter().map(|it| it.shelved).chain(escaped(&overrides, contents));
+        crate::job::shelved(&earlier.content, &self.content).into_iter().chain(lost).collect()
     }
 
     /// A sentence for each schedule that this program heeds less than the earlier one. Only the leader knows if it has rows to come.

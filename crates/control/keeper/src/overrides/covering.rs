@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use poletop_language::belonging::Belonging;
 use poletop_language::feeders::Topology;
+use poletop_language::leave::ALL_OTHERS;
 use poletop_language::{Gateways, Grid, Program, Relation, Role};
 use poletop_plan::directive::Subject;
 use poletop_plan::overrides::{Cover, Override, Piece, Reach};
@@ -12,14 +13,16 @@ use poletop_plan::permit::in_batches;
 use poletop_plan::{NodeId, Revision};
 use poletop_reference::topology;
 
-use super::overruling::Restraints;
-use crate::ledger::{Content, Pieces, SavedOverride, facts};
+use super::overruling::{Orders, Restraints};
+use crate::ledger::{Content, Pieces, SavedOverride, Schedules, facts};
 
 /// With its terms and its seal, a piece then usually fits one datagram.
 const PIECE_BYTES: usize = 450;
 
 pub struct CoverJob {
     pub(super) content: Arc<Content>,
+    pub(super) schedules: Arc<Schedules>,
+    pub(super) now_s: i64,
     pub(super) as_of: Revision,
     pub(super) new: Vec<Wanted>,
     pub(super) outdated: Vec<(Subject, Arc<SavedOverride>)>,
@@ -51,7 +54,7 @@ pub(super) struct Finder<'a> {
 
 impl SavedOverride {
     pub(super) fn may_lack_devices_of(&self, deploy: Revision) -> bool {
-        self.as_of < deploy && self.pieces.iter().all(|piece| piece.reach != Reach::Everywhere)
+        self.as_of < deploy && !self.pieces.iter().any(|piece| piece.is_everywhere())
     }
 }
 
@@ -91,16 +94,19 @@ fn leased_output<'a>(program: &'a Program, name: &str) -> Result<&'a Relation, S
 
 impl CoverJob {
     pub fn run(&self) -> Covered {
-        let CoverJob { content, as_of, new, outdated } = self;
+        let CoverJob { content, schedules, now_s, as_of, new, outdated } = self;
         let Some((program, grid, topology)) = open_as_switched(content) else {
             let new = new.iter().map(|_| Err("the keepers have no program and grid model yet".into())).collect();
             return Covered { as_of: *as_of, new, gained: None };
         };
         let mut finder = Finder::new(&program, &grid, &topology);
-        let mut restraints = Restraints::new(content.programs.checked(), &grid, &content.facts);
+        let mut restraints = Restraints::new(Orders { content, schedules, now_s: *now_s });
         let new = Vec::from_iter(new.iter().map(|wanted| {
             let pieces = finder.first_pieces(&program, wanted)?;
-            restraints.objection_to(&pieces, &wanted.shelve).map_or(Ok(pieces), Err)
+            let is_allowed = |fact: &str| wanted.shelve.iter().any(|it| it == fact || it == ALL_OTHERS);
+            let each = Vec::from_iter(pieces.iter().map(|piece| &**piece));
+            let objection = (!is_allowed(ALL_OTHERS)).then(|| restraints.objection_to(&each, is_allowed)).flatten();
+            objection.map_or(Ok(pieces), Err)
         }));
         Covered {
             as_of: *as_of,
@@ -190,7 +196,8 @@ mod tests {
 
     #[test]
     fn a_grid_that_cannot_be_read_is_not_taken_to_bring_no_devices() {
-        let job = CoverJob { content: Arc::default(), as_of: Revision(2), new: Vec::new(), outdated: Vec::new() };
+        let (content, schedules, new, outdated) = Default::default();
+        let job = CoverJob { content, schedules, now_s: 0, as_of: Revision(2), new, outdated };
         assert!(job.run().gained.is_none());
     }
 }

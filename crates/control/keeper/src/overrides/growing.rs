@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use poletop_plan::overrides::{Override, Piece};
+use poletop_plan::overrides::Override;
 use serde::{Deserialize, Serialize};
 
 use super::covering::{Finder, open_as_switched};
@@ -11,24 +11,12 @@ use crate::Keeper;
 use crate::footprint::Size;
 use crate::ledger::Content;
 
-/// An override, without its devices.
+/// An override on some rows, without its devices.
 #[derive(Serialize, Deserialize)]
 pub struct Outline {
-    pub(super) terms: Arc<Override>,
-    /// With none it is for every device.
-    pub(super) rows: BTreeSet<Arc<str>>,
+    terms: Arc<Override>,
+    rows: BTreeSet<Arc<str>>,
     size: Size,
-}
-
-impl Outline {
-    pub(crate) fn is_a_stop(&self) -> bool {
-        self.terms.is_a_stop()
-    }
-
-    pub(crate) fn of_a_piece(piece: &Piece) -> Outline {
-        let rows = piece.covers().iter().map(|cover| cover.row.clone()).collect();
-        Outline { terms: piece.of.clone(), rows, size: Size::default() }
-    }
 }
 
 impl Keeper {
@@ -38,11 +26,14 @@ impl Keeper {
             rows: saved.pieces.iter().flat_map(|piece| piece.covers()).map(|cover| cover.row.clone()).collect(),
             size: self.sizes.of(subject, &saved.pieces),
         });
-        all.filter(|it| !it.rows.is_empty() || it.terms.allowed.at_least.is_some() || it.is_a_stop()).collect()
+        all.filter(|it| !it.rows.is_empty()).collect()
     }
 
-    pub(crate) fn has_logged_a_stop(&self) -> bool {
-        self.ahead().overrides.in_force.values().any(|saved| saved.terms.is_a_stop())
+    /// One that has only been passed on counts too.
+    pub(crate) fn knows_of_a_stop(&self) -> bool {
+        let logged = &self.ahead().overrides;
+        let unsaved = self.overrides.found.values().filter(|it| !logged.lifted.contains(&it.subject));
+        logged.in_force.values().map(|it| &it.terms).chain(unsaved.map(|it| &it.piece.of)).any(|it| it.is_a_stop())
     }
 }
 

@@ -4,13 +4,14 @@
 //! `spreading` seals what is saved for the controller on this board. `adopting` saves what only the field knows of,
 //! `reclaiming` does so where the seal no longer counts, `naming` is for permits and manifests, `listing` is for operators, and
 //! `assurance` says if that is whole.
-//! `growing` weighs what a deploy adds to them, and `overruling` finds the facts that they defeat.
+//! `growing` weighs what a deploy adds to them, `overruling` finds the facts that they defeat, and `guarding` judges changes by that.
 
 mod adopting;
 mod assurance;
 mod census;
 mod covering;
 mod growing;
+mod guarding;
 mod lifting;
 mod listing;
 mod naming;
@@ -29,7 +30,7 @@ pub use covering::{CoverJob, Covered};
 pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
 pub use naming::Names;
-pub use overruling::{HOW_TO_OVERRULE, overruled_anew};
+pub use overruling::{HOW_TO_OVERRULE, Orders, escaped, overruled_anew};
 use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use poletop_plan::NodeId;
 use poletop_plan::directive::{Directive, DirectiveId};
 use poletop_plan::manifest::{Named, Tag};
-use poletop_plan::overrides::Reach;
 
 use crate::ledger::{Overrides, SavedOverride};
 
@@ -37,7 +36,7 @@ impl Names {
         }
         for (subject, _, piece) in overrides.pieces_since(&before) {
             let name = Directive::name_of(subject, piece);
-            let all = (piece.reach == Reach::Everywhere).then_some(None);
+            let all = piece.is_everywhere().then_some(None);
             for gateway in piece.covers().iter().map(|cover| Some(cover.gateway)).chain(all) {
                 self.by_gateway.entry(gateway).or_default().insert(name);
             }

@@ -1,121 +1,227 @@
-//! An `at_least` raises a device that a fact, such as a crew's tag, holds lower. Whoever put that row still relies on it.
+//! Finds the tags, envelopes and overrides that a change would overrule. Whoever gave them still relies on them.
+//!
+//! An override overrules a fact or a schedule at each device that it takes beyond where the reference has those rows hold it.
+//! Every change is judged by comparing that before and after. A deploy can also take a device away from an override.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use poletop_language::leave::ALL_OTHERS;
-use poletop_language::{Grid, Model, Program, counted};
-use poletop_plan::overrides::{Override, Reach};
-use poletop_reference::{Restraint, restraints};
+use poletop_language::belonging::ids_of;
+use poletop_language::{Grid, Model, Number, Program, Role, Value, counted};
+use poletop_plan::overrides::{LIMIT, Override, Piece};
+use poletop_reference::{Held, Restraint, restraints};
 
-use super::Outline;
 use super::covering::{Finder, open_as_switched};
 use crate::job::Shelved;
-use crate::ledger::{Content, Edit, Facts, Pieces, facts, terms_of};
-use crate::{Keeper, printable};
+use crate::ledger::{Content, Edit, Schedules, facts};
+use crate::printable;
 
 /// It ends each such refusal, so that a client can ask its operator.
 pub const HOW_TO_OVERRULE: &str =
     "help: to go ahead, confirm it: with `--yes`, or in the API with `\"shelve\": [\"*\"]`";
 
-pub(super) struct Restraints<'a> {
-    programs: &'a [Program],
-    grid: &'a Grid,
-    facts: &'a Facts,
-    by_output: BTreeMap<String, Vec<Restraint>>,
+/// What is saved, with the time before which a schedule's rows no longer count.
+#[derive(Clone, Copy)]
+pub struct Orders<'a> {
+    pub content: &'a Content,
+    pub schedules: &'a Schedules,
+    pub now_s: i64,
 }
 
-/// Whether an id is of one of the override's rows or devices.
-fn coverage(pieces: &Pieces) -> impl Fn(&str) -> bool {
-    let is_for_all = pieces.iter().any(|piece| piece.reach == Reach::Everywhere);
-    let covers = pieces.iter().flat_map(|piece| piece.covers());
-    let ids = BTreeSet::from_iter(covers.flat_map(|cover| &cover.ids).map(|id| &**id));
-    move |id| is_for_all || ids.contains(id)
+/// What the rows of one fact or schedule lose to one override.
+pub struct Overruled {
+    pub shelved: Shelved,
+    /// Whether the change brings any of those devices under that override, and so moves it.
+    pub is_brought_under: bool,
+}
+
+/// The devices of one override, each as its table and its id. `None` is all.
+type Devices = Option<BTreeSet<(String, String)>>;
+
+/// The restraints of each output, each with the table of its devices, as they are needed.
+pub(super) struct Restraints<'a> {
+    orders: Orders<'a>,
+    by_output: BTreeMap<String, Vec<(Arc<str>, Restraint)>>,
+}
+
+/// To lower a `limit` overrules nothing.
+pub fn could_overrule(terms: &Override) -> bool {
+    terms.allowed.at_least.is_some() || terms.output != LIMIT
 }
 
 impl<'a> Restraints<'a> {
-    pub fn new(programs: &'a [Program], grid: &'a Grid, facts: &'a Facts) -> Restraints<'a> {
-        Restraints { programs, grid, facts, by_output: BTreeMap::new() }
+    pub fn new(orders: Orders<'a>) -> Restraints<'a> {
+        Restraints { orders, by_output: BTreeMap::new() }
     }
 
-    pub fn objection_to(&mut self, pieces: &Pieces, shelve: &[String]) -> Option<String> {
-        if shelve.iter().any(|it| it == ALL_OTHERS) {
-            return None;
+    /// To a new override, if it would overrule any rows but those of the facts that its operator has named.
+    pub fn objection_to(&mut self, pieces: &[&Piece], is_allowed: impl Fn(&str) -> bool) -> Option<String> {
+        let terms = Some(&*pieces[0].of).filter(|terms| could_overrule(terms))?;
+        let devices = reach_of(&[pieces.to_vec()], self.orders.content).pop()?;
+        let mut overruled = self.overruled_by(terms, &devices);
+        overruled.retain(|fact, _| !is_allowed(fact));
+        let lines = String::from_iter(
+            overruled.iter().map(|(fact, its)| format!("it would {}\n", self.orders.moving(terms, fact, its))),
+        );
+        (!lines.is_empty()).then(|| lines + HOW_TO_OVERRULE)
+    }
+
+    /// By fact or schedule, and then by device, which is `None` if that cannot be told.
+    fn overruled_by(&mut self, terms: &Override, devices: &Devices) -> BTreeMap<String, Overruling> {
+        let orders = self.orders;
+        let all = self.by_output.entry(terms.output.clone()).or_insert_with(|| orders.restraints(&terms.output));
+        let mut overruled = BTreeMap::<_, Overruling>::new();
+        for (table, Restraint { fact, held }) in all {
+            let is_overruled = |Held { device, value, least, most }: &Held| {
+                let to = terms.allowed.bound(*value);
+                (Some(to) < *least || most.is_some_and(|most| to > most)) && has(devices, table, device)
+            };
+            if held.as_ref().is_none_or(is_overruled) {
+                let (key, value) = held.as_ref().map(|it| ((table.to_string(), it.device.clone()), it.value)).unzip();
+                let known = overruled.entry(fact.clone()).or_default().entry(key).or_insert(value);
+                *known = value.min(*known);
+            }
         }
-        let (is_covered, below) = (coverage(pieces), self.below(&terms_of(pieces)));
-        let overruled = below.into_iter().filter(|it| is_covered(&it.device) && !shelve.contains(&it.fact));
-        Some(format!("it would {}\n{HOW_TO_OVERRULE}", raising(&Vec::from_iter(overruled))?))
+        overruled
     }
+}
 
-    /// Those that it would overrule, if it covered every device.
-    fn below(&mut self, terms: &Override) -> Vec<&Restraint> {
-        let Some(least) = terms.allowed.at_least else { return Vec::new() };
-        let find = |program: &Program| {
-            let output = program.output(&terms.output).and(program.relation_named(&terms.output))?;
-            let grid = facts::apply(program, self.grid.clone(), self.facts).ok()?;
-            Some(restraints(program, Model::bind(program, &grid).ok()?, output))
+/// Each device with the value at which it was held.
+type Overruling = BTreeMap<Option<(String, String)>, Option<Number>>;
+
+fn has(devices: &Devices, table: &str, id: &str) -> bool {
+    devices.as_ref().is_none_or(|all| all.contains(&(table.to_owned(), id.to_owned())))
+}
+
+impl Orders<'_> {
+    /// It names the device that would move furthest.
+    fn moving(self, terms: &Override, fact: &str, overruled: &Overruling) -> String {
+        let each = overruled.iter().filter_map(|(device, value)| Some((&device.as_ref()?.1, (*value)?)));
+        let distance = |value: Number| (terms.allowed.bound(value).to_f64() - value.to_f64()).abs();
+        let Some((device, value)) = each.rev().max_by(|a, b| distance(a.1).total_cmp(&distance(b.1))) else {
+            return format!(
+                "overrule `{fact}` wherever that holds a device, which the program is too intricate to tell"
+            );
         };
-        let all = self
-            .by_output
-            .entry(terms.output.clone())
-            .or_insert_with(|| self.programs.iter().filter_map(find).flatten().collect());
-        all.iter().filter(|it| it.value < least).collect()
+        let declares = |it: &Program| Some(it.relations[it.relation_named(fact)?].noun());
+        let noun = self.content.programs.checked().iter().find_map(declares).unwrap_or_default();
+        let verb = if terms.allowed.bound(value) > value { "raise" } else { "lower" };
+        let others = match overruled.len() - 1 {
+            0 => String::new(),
+            more => format!(", and {} that it holds", counted(more, "other device")),
+        };
+        format!("{verb} {}, which the {noun} `{fact}` holds at {}{others}", printable(device), value.short())
+    }
+
+    fn restraints(self, output: &str) -> Vec<(Arc<str>, Restraint)> {
+        let Ok((_, grid)) = self.content.open() else { return Vec::new() };
+        let of_a_program = |program: &Program| {
+            let table = Arc::<str>::from(program.table_of(program.output(output)?)?);
+            let all = restraints(program, self.model(program, &grid)?, program.relation_named(output)?);
+            Some(all.into_iter().map(move |it| (table.clone(), it)))
+        };
+        self.content.programs.checked().iter().filter_map(of_a_program).flatten().collect()
+    }
+
+    /// Each device of a schedule has two rows: the least of each column in those that are to come, and the most.
+    fn model(self, program: &Program, grid: &Grid) -> Option<Model> {
+        let mut model = Model::bind(program, &facts::apply(program, grid.clone(), &self.content.facts).ok()?).ok()?;
+        for ((name, table), schedule) in &self.schedules.all {
+            let is_it = |&id: &usize| {
+                let relation = &program.relations[id];
+                relation.role == Role::Schedule && program.table_of(relation) == Some(table)
+            };
+            let Some(id) = program.relation_named(name).filter(is_it) else { continue };
+            let columns = Vec::from_iter(program.relations[id].columns[1..].iter().map(|it| it.name.as_str().into()));
+            for (device, timetable) in &schedule.timetables {
+                let rows = timetable.each_row().filter(|row| row.until > self.now_s);
+                let rows = Vec::from_iter(rows.filter_map(|row| row.values_of(&columns)));
+                for pick in [Number::min, Number::max].into_iter().filter(|_| !rows.is_empty()) {
+                    let cells = (0..columns.len()).filter_map(|at| rows.iter().map(|row| row[at]).reduce(pick));
+                    model.rows[id]
+                        .push([Value::Text(device.clone())].into_iter().chain(cells.map(Value::Number)).collect());
+                }
+            }
+        }
+        Some(model)
     }
 }
 
-/// `None` if there are none.
-fn raising(overruled: &[&Restraint]) -> Option<String> {
-    let Restraint { fact, device, value } = overruled.first()?;
-    let others = match BTreeSet::from_iter(overruled.iter().map(|it| &it.device)).len() - 1 {
-        0 => String::new(),
-        more => format!(", and {} that facts hold", counted(more, "other device")),
-    };
-    Some(format!("raise {}, which the fact `{fact}` holds at {}{others}", printable(device), value.short()))
-}
-
-/// What the overrides overrule, by the fact and the device. Each has the name of one that does so.
-fn overruled<'a>(overrides: &[&'a Outline], content: &Content) -> BTreeMap<(String, String), (&'a str, Restraint)> {
-    let mut all = BTreeMap::new();
-    let Some((program, grid, topology)) = open_as_switched(content) else { return all };
-    let (mut finder, mut restraints) =
-        (Finder::new(&program, &grid, &topology), Restraints::new(content.programs.checked(), &grid, &content.facts));
-    for Outline { terms, rows, .. } in overrides {
-        let members = rows.iter().flat_map(|row| finder.members_of(row).into_iter().flatten());
-        let ids = BTreeSet::from_iter(members.map(|(.., id)| id));
-        for it in restraints.below(terms).into_iter().filter(|it| rows.is_empty() || ids.contains(&*it.device)) {
-            all.insert((it.fact.clone(), it.device.clone()), (&*terms.name, it.clone()));
+/// For each override: the devices of its pieces, and those that belong to its rows. The end of a switching cannot be refused, so
+/// those count too that will belong once every timed one has ended.
+fn reach_of(overrides: &[Vec<&Piece>], content: &Content) -> Vec<Devices> {
+    let mut all = Vec::from_iter(overrides.iter().map(|pieces| {
+        let covers = pieces.iter().flat_map(|piece| piece.covers());
+        let each = covers.flat_map(|it| it.ids.iter().map(|id| (it.table.to_string(), id.to_string())));
+        (!pieces.iter().any(|piece| piece.is_everywhere())).then(|| BTreeSet::from_iter(each))
+    }));
+    let timed = content.facts.lifetimes().filter(|(_, fact)| content.is_switched_by(&fact.relation));
+    let (timed, mut later) = (Vec::from_iter(timed.map(|(_, fact)| fact.revision)), None);
+    if !timed.is_empty() {
+        later.insert(content.clone()).edit(Edit::End(timed), content.planned);
+    }
+    for (program, grid, topology) in [content].into_iter().chain(&later).filter_map(open_as_switched) {
+        let mut finder = Finder::new(&program, &grid, &topology);
+        for (pieces, devices) in overrides.iter().zip(&mut all) {
+            let rows = BTreeSet::from_iter(pieces.iter().flat_map(|piece| piece.covers()).map(|it| &*it.row));
+            let members = rows.into_iter().filter_map(|row| finder.members_of(row)).flatten();
+            let Some(devices) = devices else { continue };
+            devices.extend(members.map(|(_, table, id)| (table.to_owned(), id.to_owned())));
         }
     }
     all
 }
 
-/// The facts that overrides in force would overrule after a deploy, at devices where they do not now.
-pub fn overruled_anew(overrides: &[Outline], before: &Content, after: &Content) -> Vec<Shelved> {
-    let overrides = Vec::from_iter(overrides.iter().filter(|it| it.terms.allowed.at_least.is_some()));
+/// What these overrides, each given by its pieces, would overrule after a change and do not now.
+pub fn overruled_anew(overrides: &[Vec<&Piece>], [before, after]: [Orders; 2]) -> Vec<Overruled> {
+    let overrides = Vec::from_iter(overrides.iter().filter(|pieces| could_overrule(&pieces[0].of)).cloned());
     if overrides.is_empty() {
         return Vec::new();
     }
-    let ([old, new], mut by_cause) =
-        ([before, after].map(|it| overruled(&overrides, it)), BTreeMap::<_, Vec<_>>::new());
-    for (_, (name, restraint)) in new.iter().filter(|(key, _)| !old.contains_key(key)) {
-        by_cause.entry((&restraint.fact, *name)).or_default().push(restraint);
+    let [had, has] = [before, after].map(|it| reach_of(&overrides, it.content));
+    let ([mut old, mut new], mut all) = ([before, after].map(Restraints::new), Vec::new());
+    for ((pieces, had), devices) in overrides.iter().zip(had).zip(has) {
+        let terms = &*pieces[0].of;
+        let known = old.overruled_by(terms, &had);
+        for (fact, mut its) in new.overruled_by(terms, &devices) {
+            let is_new = |device: &Option<(String, String)>| match device {
+                Some((table, id)) => !self::has(&had, table, id),
+                None => devices.iter().flatten().any(|(table, id)| !self::has(&had, table, id)),
+            };
+            its.retain(|device, _| is_new(device) || known.get(&fact).is_none_or(|it| !it.contains_key(device)));
+            if !its.is_empty() {
+                let (owner, name) = (printable(&terms.owner), printable(&terms.name));
+                let what = format!("the override {name} would {}. It is {owner}'s", after.moving(terms, &fact, &its));
+                all.push(Overruled { is_brought_under: its.keys().any(is_new), shelved: Shelved { fact, what } });
+            }
+        }
     }
-    let shelved = |((fact, name), overruled): ((&String, &str), Vec<_>)| {
-        let what = format!("the override {} would {}", printable(name), raising(&overruled)?);
-        Some(Shelved { fact: fact.clone(), what })
-    };
-    by_cause.into_iter().filter_map(shelved).collect()
+    all
 }
 
-impl Keeper {
-    /// For rows that are put afterwards. A put must be quick, so this goes only by the ids in their keys.
-    pub(crate) fn warning_of_an_override(&self, edit: &Edit) -> Option<String> {
-        let Edit::Put(rows) = edit else { return None };
-        let mut raising = self.ahead().overrides.in_force.values().filter(|it| it.terms.allowed.at_least.is_some());
-        raising.find_map(|saved| {
-            let (Override { name, owner, output, allowed, .. }, is_covered) = (&*saved.terms, coverage(&saved.pieces));
-            let id = rows.iter().flat_map(|row| row.key.values()).find(|id| is_covered(id))?;
-            let what = format!("{owner}'s override {name} keeps `{output}` {allowed} at {id}, whatever any fact says");
-            Some(format!("warning: {}\n", printable(&what)))
-        })
-    }
+/// The overrides that a deploy would leave without effect at some device: its output is declared `hold`, or its table renamed.
+/// The stop is judged by the plan.
+pub fn escaped(overrides: &[Vec<&Piece>], [before, after]: [&Content; 2]) -> Vec<Shelved> {
+    let declared = |content: &Content, name: &str| {
+        let of = |it: &Program| it.output(name).and_then(|output| Some((it.table_of(output)?.to_owned(), output.role)));
+        content.programs.checked().iter().find_map(of)
+    };
+    let escaped = |pieces: &Vec<&Piece>| {
+        let terms = Some(&*pieces[0].of).filter(|it| !it.is_a_stop())?;
+        let [(old_table, old_role), (table, role)] =
+            [declared(before, &terms.output)?, declared(after, &terms.output)?];
+        if old_role == Role::Hold || role != Role::Hold && table == old_table {
+            return None;
+        }
+        let ([had, has], (_, grid)) =
+            ([before, after].map(|it| reach_of(std::slice::from_ref(pieces), it).remove(0)), after.open().ok()?);
+        let mut ids = ids_of(&grid, &table).filter(|id| self::has(&had, &old_table, id));
+        let id = printable(ids.find(|id| role == Role::Hold || !self::has(&has, &table, id))?);
+        let why =
+            if role == Role::Hold { "it is declared `hold`".to_owned() } else { format!("that is now in `{table}`") };
+        let Override { name, owner, output, .. } = terms;
+        let what = format!("{owner}'s override {name} would no longer bound `{output}` at {id}, since {why}");
+        Some(Shelved { fact: name.clone(), what: printable(&what) })
+    };
+    overrides.iter().filter_map(escaped).collect()
 }

@@ -7,6 +7,7 @@ use poletop_plan::Revision;
 use poletop_plan::overrides::{Piece, Reach};
 
 use super::covering::{CoverJob, Covered, Wanted};
+use super::overruling::could_overrule;
 use crate::ledger::{OverrideStep, Pieces, SavedOverride, terms_of};
 use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 
@@ -152,7 +153,9 @@ impl Keeper {
         if batch.is_empty() && (outdated.is_empty() || self.overrides.unreadable == Some(as_of)) {
             return false;
         }
-        let job = CoverJob { content: ahead.content.clone(), as_of, new: batch.iter().map(wanted).collect(), outdated };
+        let (content, schedules, now_s) =
+            (ahead.content.clone(), ahead.schedules.clone(), self.clock.wall.as_secs() as i64);
+        let job = CoverJob { content, schedules, now_s, as_of, new: batch.iter().map(wanted).collect(), outdated };
         self.actions.push_back(Action::Cover(job));
         self.overrides.covering = Some(batch);
         true
@@ -173,7 +176,10 @@ impl Keeper {
             }
         }
         for (asked, outcome) in self.overrides.covering.take().into_iter().flatten().zip(new) {
-            let (is_void, (ticket, request)) = (is_void || self.is_too_late(&asked), asked);
+            // A change that was logged meanwhile may have brought it a tagged device, and was not judged against it.
+            let is_unjudged = as_of < self.ahead().content.rewired()
+                && outcome.as_ref().is_ok_and(|pieces| could_overrule(&terms_of(pieces)));
+            let (is_void, (ticket, request)) = (is_void || is_unjudged || self.is_too_late(&asked), asked);
             match outcome.and_then(|pieces| self.lack_of_room_for_an_override(&pieces).map_or(Ok(pieces), Err)) {
                 _ if is_void || self.is_logged(&request.id) || self.objection_to_override(&request).is_some() => {
                     self.overrides.waiting.push_back((ticket, request));

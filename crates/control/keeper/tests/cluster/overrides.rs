@@ -472,7 +472,9 @@ fn an_at_least_overrules_a_fact_only_with_leave() {
         cluster.save(support("feeder/f1", r#""tag""#));
         cluster.save(support("feeder/f2", ""));
         let answer = cluster.try_change(put("tag inverter=f2i1"));
-        assert!(matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("at least 4 at f2i1")));
+        assert!(
+            matches!(answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("feeder/f2 would raise f2i1"))
+        );
     }
 }
 

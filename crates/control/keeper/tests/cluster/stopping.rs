@@ -24,16 +24,21 @@ fn stop() -> Change {
 }
 
 #[test]
-fn a_deploy_or_a_rollback_may_tighten_a_stop_and_never_loosen_it() {
-    let mut cluster = running(&text("stop 2", 5));
+fn a_deploy_or_a_rollback_may_narrow_a_stops_bounds_and_never_widen_or_move_them() {
+    let mut cluster = running(&text("", 2));
     cluster.save(stop());
     let held = "table feeder(id; controller) at controller. output export(feeder; kw: number) at feeder hold.";
     for looser in [text("stop 3", 5), text("stop -1", 5), text("stop none", 0), text("", 5), held.into()] {
         cluster.assert_refuses(deploy("next.rules", &looser).shelving(vec!["*".into()]), "a stop holds `export`");
     }
     cluster.save(deploy("next.rules", &text("", 1)));
-    cluster.assert_refuses(deploy("next.rules", &text("", 2)), "would move it to 2");
-    cluster.assert_refuses(Change::rollback(None), "would move it to 2");
+    cluster.assert_refuses(deploy("next.rules", &text("", 2)), "would move it to 0..2");
+    cluster.assert_refuses(Change::rollback(None), "would move it to 0..2");
+    cluster.save(deploy("next.rules", &text("stop 1", 1)));
+    cluster.assert_refuses(Change::rollback(None), "at 1, and this would move it to 0..1");
+    for moved in [text("stop 0", 1), text("stop 2", 5), text("stop none", 0), text("", 0), held.into()] {
+        cluster.assert_refuses(deploy("next.rules", &moved).shelving(vec!["*".into()]), "a stop holds `export`");
+    }
     cluster.save(Change::lift("stop", false));
     cluster.save(deploy("next.rules", &text("stop none", 0)));
 }
@@ -75,7 +80,15 @@ fn a_fact_may_not_raise_the_failsafe_that_bounds_a_stopped_output() {
         failsafe export(F, Kw) if fallback(F, Kw). failsafe export(F, 2) if feeder(F, _), not fallback(F, _).",
     );
     cluster.save(stop());
-    cluster.assert_refuses(put("fallback feeder=f1 kw=3"), "would move it to 3");
+    cluster.assert_refuses(put("fallback feeder=f1 kw=3"), "would move it to 0..3");
     cluster.save(put("fallback feeder=f1 kw=0"));
-    cluster.assert_refuses(delete("fallback feeder=f1"), "would move it to 2");
+    cluster.assert_refuses(delete("fallback feeder=f1"), "would move it to 0..2");
+}
+
+#[test]
+fn a_limit_may_not_become_a_hold_output_under_a_stop() {
+    let mut cluster = running(&text("", 1).replace("export", "limit"));
+    cluster.save(stop());
+    let held = "table feeder(id; controller) at controller. output limit(feeder; kw: number) at feeder hold.";
+    cluster.assert_refuses(deploy("next.rules", held).shelving_all(), "a stop holds `limit`");
 }

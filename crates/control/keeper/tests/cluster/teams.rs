@@ -377,8 +377,8 @@ fn a_stop_holds_a_shared_output_at_the_tightest_of_its_failsafes() {
     cluster.save(storing("thermal", 2));
     cluster.save(Change::Stop { reason: "a fire".into() });
     cluster.save(storing("thermal", 3));
-    cluster.assert_refuses(storing("market", 1), "would move it to 1");
-    cluster.assert_refuses(Change::remove(name("market")), "would move it to 3");
+    cluster.assert_refuses(storing("market", 1), "would move it to 0..1");
+    cluster.assert_refuses(Change::remove(name("market")), "would move it to 0..3");
 }
 
 #[test]

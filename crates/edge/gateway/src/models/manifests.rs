@@ -9,7 +9,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
 use poletop_plan::manifest::{CheckedManifest, Coverage, Era, Manifest, Manifests, Named, Position};
-use poletop_plan::overrides::{Allowed, Override, Piece, Reach};
+use poletop_plan::overrides::{Allowed, Override, Piece, Reach, bounds_of};
 use poletop_plan::schedule::Mark;
 use poletop_plan::{KeyId, NodeId, Revision, Revocations, Signatures, SignedRevocation, SiteId};
 use stateright::{Model, Property};
@@ -104,7 +104,10 @@ impl Signatures for Keys {
 }
 
 fn value(is_tagged: bool, has_low_rows: bool, bounds: impl Iterator<Item = Allowed>) -> Number {
-    Allowed::from_iter(bounds).bound(number(if is_tagged || has_low_rows { 0 } else { 5 }))
+    let (name, owner, reason, output) = Default::default();
+    let blank = Override { name, owner, reason, output, allowed: Allowed::ANYTHING, until_unix_s: None };
+    bounds_of(&Vec::from_iter(bounds.map(|allowed| Override { allowed, ..blank.clone() })))
+        .bound(number(if is_tagged || has_low_rows { 0 } else { 5 }))
 }
 
 impl Keepers {

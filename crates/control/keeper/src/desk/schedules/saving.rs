@@ -53,13 +53,15 @@ impl Keeper {
         }
         let (content, revision, era) = (ahead.content.clone(), ahead.next_revision().0, self.ledger().founder);
         let basis = self.basis(ahead, self.newest_plan().cloned().unwrap_or_default());
+        let overrides = ahead.overrides.clone();
         let judge = move || {
             let (name, unix_ms) = (Arc::default(), wall.as_millis() as u64);
             let blank = ScheduleEdit { name, rows: None, is_beneath: false, ended_by: 0, revision, unix_ms, era };
             let basis = basis();
-            let (edit, warnings) = decide(change, blank, &content, &basis.schedules, memory)?;
+            let (edit, mut warnings) = decide(change, blank, &content, &basis.schedules, memory)?;
             let next = Basis { schedules: Arc::new(basis.schedules.after(&edit)), ..basis.clone() };
             check_sizes(&basis, &next)?;
+            warnings += &overrides.warnings_of(&content, [&basis.schedules, &next.schedules], wall.as_secs() as i64);
             Ok(Accepted {
                 edit: postcard::to_stdvec(&edit).expect("an edit always encodes"),
                 result: next.schedules,
