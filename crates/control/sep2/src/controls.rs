@@ -21,6 +21,8 @@ const MOST_WITHDRAWN: usize = MOST_PERIODS + 12;
 const MOST_PAST: usize = 4;
 /// The standard's limit.
 const MOST_STAGGER_S: u16 = 3600;
+/// For so long after its first page, a list stays as it is for the later ones.
+const PAGING_S: i64 = 5;
 /// On either side of the present, since a duration has 32 bits.
 const LONGEST_S: i64 = i32::MAX as i64;
 
@@ -35,6 +37,8 @@ pub(crate) struct Controls {
     past: Vec<Control>,
     /// Clients order controls by the second of their creation, so no two that overlap may share one.
     last_created: Time,
+    /// When the list was last brought up to date.
+    updated: Option<Time>,
     /// When the device last asked for them.
     pub(crate) polled: Option<Time>,
     /// Its setpoints are not all known yet, and what it has from an earlier server is better than a part of them.
@@ -131,8 +135,14 @@ impl Controls {
         now > self.last_created
     }
 
+    /// Whether a page after the first belongs to a reading that has begun. A change under it would hide or repeat controls.
+    pub(crate) fn is_being_read(&self, now: Time) -> bool {
+        self.updated.is_some_and(|at| (at..=at + PAGING_S).contains(&now))
+    }
+
     /// Brings the list up to date, for a client that is about to read it.
     pub(crate) fn poll(&mut self, now: Time, terms: &Terms) {
+        self.updated = Some(now);
         self.schedule.retain(|period| now < period.end);
         self.unlist(|control| control.period.end <= now);
         if !self.may_decide(now) {

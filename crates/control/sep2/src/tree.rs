@@ -22,7 +22,8 @@ impl Fleet {
     ) -> Parsed<()> {
         if let Some(device) = path.polled() {
             let Served { controls, device, .. } = self.owned(client, device)?;
-            if !controls.is_withheld {
+            let is_a_later_page = page.start > 0 && controls.is_being_read(now);
+            if !controls.is_withheld && !is_a_later_page {
                 controls.poll(now, &device.terms);
             }
         }

@@ -91,6 +91,26 @@ fn controls_are_paged_from_a_time() {
 }
 
 #[test]
+fn controls_do_not_change_between_the_pages_of_one_reading() {
+    let rig = Rig::new();
+    let (mut client, lfdi) = rig.inverter();
+    let first = rig.clock.now() + 6000;
+    let period = |nth: i64| {
+        let start = first + nth * 600;
+        Period { start, end: start + 600, stagger_s: 0, values: [(Output::LoadLimit, 1)].into() }
+    };
+    let mut starts = |page| client.get(&format!("/edev/{lfdi}/derp/1/derc?s={page}&l=2")).all("start");
+    rig.server.fleet().schedule(lfdi, (1..5).map(period).collect()).unwrap();
+    let mut read = starts(0);
+    rig.server.fleet().schedule(lfdi, (0..5).map(period).collect()).unwrap();
+    // Controls are made at most once a second.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    read.extend([2, 4].map(&mut starts).concat());
+    assert_eq!(read, Vec::from_iter((1..5).map(|nth| period(nth).start.to_string())));
+    assert_eq!(starts(0)[0], first.to_string());
+}
+
+#[test]
 fn readings_are_reported_with_their_kind_scale_and_time() {
     let rig = Rig::new();
     let (mut client, lfdi) = rig.inverter();
