@@ -95,6 +95,11 @@ impl ProgramName {
     pub const MAIN: ProgramName = ProgramName(None);
     const LONGEST: usize = 32;
 
+    /// For what programs have in common. No text can give itself this name.
+    pub fn nobodys() -> ProgramName {
+        ProgramName(Some("*".into()))
+    }
+
     pub fn is_main(&self) -> bool {
         self.0.is_none()
     }

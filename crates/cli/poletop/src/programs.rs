@@ -6,7 +6,7 @@ use poletop_language::{Diagnostics, Grid, Model, Program, Programs, Readings};
 use poletop_reference::{Override, Reference, Together};
 
 pub fn load(paths: &[PathBuf]) -> Result<Programs, Diagnostics> {
-    Programs::link(paths.iter().map(|path| poletop_language::load(path)).collect::<Result<_, _>>()?)
+    Programs::link(paths.iter().map(|path| poletop_language::load(path)).collect::<Result<_, _>>()?)?.refusing_hazards()
 }
 
 /// Runs each program on the readings that it is given, and shows what the runs come to.

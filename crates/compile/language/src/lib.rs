@@ -15,9 +15,10 @@ mod files;
 mod grid;
 pub mod leave;
 mod linking;
-mod overview;
+mod meaning;
 mod program;
 mod repeats;
+mod shared;
 mod source;
 mod syntax;
 mod unfolding;
@@ -30,7 +31,7 @@ pub use grid::{
     Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sep2Row, Sheet, Splice,
     conventions,
 };
-pub use linking::{Declared, Programs};
+pub use linking::{BUILT_IN, Declared, Programs};
 pub use poletop_number::{Bounds, Fault, Number};
 pub use poletop_plan::ProgramName;
 pub use poletop_plan::Timing;

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Deref;
+use std::sync::LazyLock;
 
 use poletop_plan::vocabulary::{LIMIT, LIMIT_KW, POWER};
 
@@ -13,12 +14,23 @@ use crate::{Column, Diagnostic, Diagnostics, Grid, Home, Kind, Program, ProgramN
 /// More could not be told apart in a report, and each costs every gateway that it claims.
 const MOST_PROGRAMS: usize = 16;
 
+/// Declares what an IEEE 2030.5 server saves. No program need declare these facts, so they outlast any deploy and cost no compile.
+pub static BUILT_IN: LazyLock<Program> = LazyLock::new(|| {
+    let text = "program poletop.
+fact sep2_server(; term: number, disk: text, boot: text) everywhere.
+fact sep2_registered(lfdi: text; unix_s: number, category: number) everywhere.
+fact sep2_nmi(lfdi: text; nmi: text) everywhere.";
+    crate::check("poletop", text).expect("it is sound")
+});
+
 /// In order of name, with `main` first.
 #[derive(Clone, Debug, Default)]
 pub struct Programs {
     all: Vec<Program>,
     /// About how they meet. Each program has its own besides.
     pub warnings: Diagnostics,
+    /// Why they are refused together if they are new. Those that are in force already go on running.
+    pub hazards: Diagnostics,
 }
 
 /// One program's declaration of something.
@@ -31,7 +43,7 @@ pub struct Declared<'a> {
 impl Programs {
     /// Of two that disagree, the later in the list is blamed, so give the one that is being deployed last.
     pub fn link(mut all: Vec<Program>) -> Result<Programs, Diagnostics> {
-        let mut errors = Diagnostics::default();
+        let (mut errors, mut hazards) = (Diagnostics::default(), Diagnostics::default());
         if all.len() > MOST_PROGRAMS {
             return Err(Diagnostic::error(format!("at most {MOST_PROGRAMS} programs can run together")).into());
         }
@@ -40,10 +52,17 @@ impl Programs {
                 Some(earlier) => errors.add(|| namesakes(later, earlier)),
                 None => all[..place].iter().for_each(|earlier| compare(later, earlier, &mut errors)),
             }
+            compare(later, &BUILT_IN, &mut hazards);
+            hazards.0.extend(all[..place].iter().filter_map(|earlier| unlike_topologies(later, earlier)));
         }
         all.sort_by(|one, other| one.name.cmp(&other.name));
         let warnings = Diagnostics(all.iter().filter_map(|program| reading_back(program, &all)).collect());
-        errors.or_accept(Programs { all, warnings })
+        errors.or_accept(Programs { all, warnings, hazards })
+    }
+
+    /// For programs that are not in force yet.
+    pub fn refusing_hazards(self) -> Result<Programs, Diagnostics> {
+        self.hazards.clone().or_accept(self)
     }
 
     pub fn named(&self, name: &ProgramName) -> Option<&Program> {
@@ -92,7 +111,7 @@ impl Deref for Programs {
 
 impl From<Program> for Programs {
     fn from(program: Program) -> Programs {
-        Programs { all: vec![program], warnings: Diagnostics::default() }
+        Programs { all: vec![program], ..Programs::default() }
     }
 }
 
@@ -128,6 +147,19 @@ fn compare(later: &Program, earlier: &Program, errors: &mut Diagnostics) {
     }
 }
 
+/// The title does not depend on which is blamed, so that a hazard that was there before can be told from a new one.
+fn unlike_topologies(later: &Program, earlier: &Program) -> Option<Diagnostic> {
+    let [here, there] =
+        [later, earlier].map(|program| Some(Declared { program, relation: &program.relations[program.topology?] }));
+    let (here, there, mut names) = (here?, there?, [&later.name, &earlier.name]);
+    names.sort();
+    (later.meaning_of_the_topology() != earlier.meaning_of_the_topology()).then(|| {
+        let title = format!("`{}` and `{}` have different rules for the `topology`", names[0], names[1]);
+        let help = "overrides can follow only one: declare it once, in a file that both name with `use`, and deploy them together";
+        there.label(here.label(Diagnostic::error(title))).help(help)
+    })
+}
+
 impl<'a> Declared<'a> {
     fn label(self, diagnostic: Diagnostic) -> Diagnostic {
         match self.relation.span {
@@ -137,7 +169,7 @@ impl<'a> Declared<'a> {
     }
 
     /// What is wrong with the two together, and how to mend it.
-    fn disagreement(self, other: Declared) -> Option<(String, &'static str)> {
+    pub fn disagreement(self, other: Declared) -> Option<(String, &'static str)> {
         let (here, there, name) = (self.relation, other.relation, &self.relation.name);
         let (problem, help) = match here.kind {
             _ if here.noun() != there.noun() => ("mean different things by", "give one of them another name"),

@@ -95,3 +95,33 @@ fn a_text_has_one_name_which_is_main_unless_it_says_otherwise() {
     let twins = Programs::link(vec![check("a.rules", "").unwrap(), check("b.rules", "program main.").unwrap()]);
     assert!(twins.unwrap_err().to_string().contains("two programs are called `main`"));
 }
+
+#[test]
+fn topologies_are_compared_by_the_columns_that_their_rules_read() {
+    let on = |columns: &str, cells: &str| {
+        let tables = format!("table feeder(id; controller) at controller.\ntable tie(id; {columns}) at bus.\n");
+        format!("{tables}view on(bus, feeder) topology.\non(B, F) if tie(_, {cells}).")
+    };
+    let usual = on("bus, feeder, backup: feeder", "B, F, _");
+    let differs = |other: String| !link(&usual, &other).unwrap().hazards.is_empty();
+    assert!(differs(on("bus, backup: feeder, feeder", "B, F, _")));
+    assert!(!differs(on("feeder, bus", "F, B")));
+}
+
+#[test]
+fn what_is_shared_does_not_depend_on_the_programs_names() {
+    let narrow =
+        "input power(inverter; kw: 1..9, odd: number).\noutput limit(inverter; kw: 1..9) at inverter take min.\n";
+    let wide = "input power(inverter; limit_kw: number, kw: 0..5) optional.\noutput limit(inverter; kw: 0..5) at inverter take min.\n";
+    let [narrow, wide] = [narrow, wide].map(|it| format!("{it}{}", RULES.replace("(I, 0)", "(I, 1)")));
+    for programs in [link(&narrow, &wide), link(&wide, &narrow)] {
+        let shared = programs.unwrap().overview();
+        let values = ["power", "limit"].map(|name| {
+            let columns = shared.relations[shared.relation_named(name).unwrap()].columns[1..].iter();
+            Vec::from_iter(
+                columns.map(|it| format!("{} {}..{}", it.name, it.range.unwrap().low, it.range.unwrap().high)),
+            )
+        });
+        assert_eq!(values, [["kw 0.000000..9.000000"]; 2]);
+    }
+}

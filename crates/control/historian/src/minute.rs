@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use poletop_language::{Number, Relation};
+use poletop_language::{Column, Number, Relation};
 use poletop_plan::ProgramName;
 use poletop_plan::vocabulary::{AVAILABLE_KW, BUS, CURTAILING, KW, LIMIT, LOWEST_PU, POWER, PU, VOLTAGE};
 use poletop_protocol::history::{Cause, Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
@@ -121,7 +121,7 @@ impl<'c> Opened<'c> {
         self.inputs().for_each(|it| devices.entry((&it.0.device.table, &it.0.device.id)).or_default().inputs.push(it));
         self.outputs().for_each(|(device, name, it)| devices.entry(device).or_default().outputs.push((name, it)));
         for (power, table) in deployed.program.inputs_known_as(POWER) {
-            devices.iter_mut().filter(|(name, _)| name.0 == table).for_each(|(_, device)| device.power = Some(power));
+            devices.iter_mut().filter(|(name, _)| name.0 == table).for_each(|(_, device)| device.powers.push(power));
         }
         devices
     }
@@ -144,8 +144,8 @@ impl<'c> Opened<'c> {
 struct Device<'o> {
     inputs: Vec<(&'o InputName, &'o InputSummary)>,
     outputs: Vec<(&'o str, &'o OutputSummary)>,
-    /// As the program declares it for this device.
-    power: Option<&'o Relation>,
+    /// As the programs declare it for this device.
+    powers: Vec<&'o Relation>,
 }
 
 impl Device<'_> {
@@ -167,12 +167,15 @@ impl Device<'_> {
     }
 
     /// The kWh of a power that follows from the means of some columns, with the seconds for which it was known.
-    /// A power that is out of its declared range is not known.
+    /// A power that is out of every range that is declared for it is not known.
     fn energy<const N: usize>(&self, columns: [&str; N], kw: impl Fn([f64; N]) -> f64) -> Option<(f64, f64)> {
         let kwh = |(spreads, s): ([Spread; N], f64)| (kw(spreads.map(|it| it.mean.to_f64())) * s / 3_600.0, s);
-        let range = |name: &str| self.power?.columns.iter().find(|it| it.name == name)?.range;
-        let is_sound =
-            |(name, it): (&str, &Spread)| range(name).is_none_or(|all| all.contains(it.least) && all.contains(it.most));
+        let is_sound = |(name, it): (&str, &Spread)| {
+            let columns = self.powers.iter().flat_map(|power| &power.columns).filter(|column| column.name == name);
+            let admits =
+                |column: &Column| column.range.is_none_or(|all| all.contains(it.least) && all.contains(it.most));
+            columns.map(admits).max().unwrap_or(true)
+        };
         let parts = self
             .spreads(POWER, columns)
             .into_iter()

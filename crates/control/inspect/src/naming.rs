@@ -5,6 +5,8 @@ use poletop_language::{Kind, Program, Relation, RelationId, Role};
 use crate::Error;
 use crate::world::Atlas;
 
+pub type Found<'a> = (&'a Program, RelationId);
+
 fn is_shared(relation: &Relation) -> bool {
     relation.kind != Kind::View && !relation.is_state() && !matches!(relation.role, Role::Commands { .. })
 }
@@ -36,8 +38,21 @@ impl Atlas {
         itertools::Itertools::unique_by(all, |(name, ..)| name.clone())
     }
 
+    /// With the other programs' declarations of a shared input, where those read other columns or ranges.
+    pub fn find_each(&self, name: &str) -> Result<(Found<'_>, Vec<Found<'_>>), Error> {
+        let first = self.find(name)?;
+        let alike = self.all_relations().filter(|(.., it)| it.kind.is_input() && is_shared(it) && it.name == name);
+        let reads =
+            |it: &Relation| (it.kind, Vec::from_iter(it.columns[1..].iter().map(|it| (it.name.clone(), it.range))));
+        let mut distinct = Vec::<(&Program, RelationId, &Relation)>::new();
+        for one in alike {
+            distinct.extend(distinct.iter().all(|known| reads(known.2) != reads(one.2)).then_some(one));
+        }
+        Ok((first, distinct.into_iter().skip(1).map(|(program, id, _)| (program, id)).collect()))
+    }
+
     /// The program's name may be left out if no other has such a relation.
-    pub fn find(&self, name: &str) -> Result<(&Program, RelationId), Error> {
+    pub fn find(&self, name: &str) -> Result<Found<'_>, Error> {
         let all = self.all_relations();
         if let Some((program, id, _)) = all.clone().find(|(program, _, it)| full_name(program, it) == name) {
             return Ok((program, id));

@@ -1,18 +1,22 @@
 //! The rows of any relation, and of the grid model's files.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use csv::StringRecord;
 use itertools::Itertools;
 use poletop_keeper::Snapshot;
 use poletop_language::feeders::Feeders;
 use poletop_language::{Kind, Role};
 use poletop_plan::vocabulary::VOLTAGE;
 
-use crate::api::{Freshness, GridModel, ModelQuery, Relations, Rows};
+use crate::api::{Cell, Freshness, GridModel, ModelQuery, Relations, Rows, Table};
 use crate::doubts::{devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
 use crate::feeders::{feeder_with, model_of};
+use crate::naming::Found;
 use crate::selection::Keys;
 use crate::tables::{describe, dropped_table, evaluated_table, readings_table, setpoints_table, sheet_table};
+use crate::world::Atlas;
 use crate::{Error, Inspector};
 
 impl Inspector {
@@ -65,12 +69,27 @@ impl Inspector {
             let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
             return Ok(Rows { revision: world.revision.0, table, doubtful, freshness, ..Rows::default() });
         }
-        let (program, id) = world.find(name)?;
+        let (first, others) = world.find_each(name)?;
+        let mut rows = self.rows_in(&world, first, name, &lines)?;
+        for other in others {
+            rows.add_readings(self.rows_in(&world, other, name, &lines)?);
+        }
+        Ok(rows)
+    }
+
+    /// As one program has them.
+    fn rows_in(
+        &self,
+        world: &Arc<Atlas>,
+        (program, id): Found,
+        name: &str,
+        lines: &[StringRecord],
+    ) -> Result<Rows, Error> {
         let (relation, starts) = (&program.relations[id], lines.iter().map(Vec::from_iter));
         let starts = starts.chain(lines.is_empty().then(Vec::new)).map(|cells| (relation.name.as_str(), cells));
-        let world = self.world_around(&world, program, starts)?;
+        let world = self.world_around(world, program, starts)?;
         let prepared = &world.in_force;
-        let key = Keys::parse(&world, relation, &lines)?;
+        let key = Keys::parse(&world, relation, lines)?;
 
         let devices = devices_behind(prepared, id, &key);
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
@@ -93,5 +112,30 @@ impl Inspector {
         let unknown = prepared.why_unknown(id).filter(|_| !relation.has_setpoints());
         let unread = if relation.role == Role::Alarm { live.unread(program, &devices) } else { BTreeMap::new() };
         Ok(Rows { not_current: None, revision, table, doubtful, unknown, bad_keys: key.bad, unread, freshness })
+    }
+}
+
+impl Rows {
+    /// Of an input that another program declares otherwise. A device has a row if either reads it, and a cell that neither reads is empty.
+    fn add_readings(&mut self, other: Rows) {
+        let own = std::mem::take(&mut self.table);
+        // The device comes first under any name, and the age last.
+        let values = [&own, &other.table].into_iter().flat_map(|it| &it.columns[1..it.columns.len() - 1]).unique();
+        let columns = Vec::from_iter(own.columns.first().into_iter().chain(values).chain(own.columns.last()).cloned());
+        let mut rows = indexmap::IndexMap::new();
+        for table in [&own, &other.table] {
+            let places =
+                Vec::from_iter(table.columns.iter().map(|name| columns.iter().position(|it| it == name).unwrap_or(0)));
+            for row in &table.rows {
+                let cells =
+                    rows.entry(row[0].to_string()).or_insert_with(|| vec![Cell::Text(String::new()); columns.len()]);
+                places.iter().zip(row).for_each(|(&place, cell)| cells[place] = cell.clone());
+            }
+        }
+        let doubtful = std::mem::take(&mut self.doubtful).into_iter().chain(other.doubtful);
+        let device = |row: &Vec<Option<Cell>>| row.iter().flatten().join("");
+        self.doubtful = doubtful.filter(|row| !rows.contains_key(&device(row))).unique_by(device).collect();
+        self.freshness.oldest_ms = self.freshness.oldest_ms.max(other.freshness.oldest_ms);
+        self.table = Table { name: own.name, columns, rows: rows.into_values().collect() };
     }
 }

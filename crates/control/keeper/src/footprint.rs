@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
+use poletop_language::NamedRow;
 use poletop_plan::directive::Subject;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Content, Ledger, Pieces, Schedules, encoded_size};
+use crate::ledger::{Content, Ledger, Pieces, Schedules, Totals, encoded_size, overhead_of};
 
 /// A follower has this many copies of an entry or a snapshot at once, as it inflates, checks and writes it.
 pub const COPIES: usize = 4;
@@ -74,6 +75,20 @@ impl Size {
             encoded: self.encoded.saturating_sub(other.encoded),
             overhead: self.overhead.saturating_sub(other.overhead),
         }
+    }
+
+    /// To be sent to a keeper that has none of it.
+    pub fn needs(self) -> usize {
+        COPIES * self.encoded + DECODED_COPIES * self.overhead
+    }
+
+    pub fn of_rows(totals: Totals) -> Size {
+        Size { encoded: totals.encoded_bytes, overhead: totals.overhead_bytes }
+    }
+
+    /// With a key that is as large.
+    pub fn of_a_row(row: &NamedRow) -> Size {
+        Size { encoded: 2 * encoded_size(row), overhead: 2 * overhead_of(row) }
     }
 
     pub fn of_content(content: &Content) -> Size {

@@ -1,11 +1,8 @@
 //! What a key that is limited to some programs, facts and schedules may change. All that is not listed here is refused.
 
-use std::collections::BTreeSet;
+use poletop_plan::{Owned, Remit};
 
-use poletop_language::{Diagnostic, Diagnostics};
-use poletop_plan::{Owned, Remit, Revision};
-
-use crate::ledger::{Content, Edit};
+use crate::ledger::Content;
 use crate::target::Target;
 use crate::{Change, printable};
 
@@ -50,24 +47,4 @@ pub fn objection(remit: &Remit, change: &Change, content: &Content, has_a_loss: 
         _ => Some(format!("{change}")),
     };
     beyond.map(|what| format!("this key is limited to {remit}, so it may not {what}"))
-}
-
-/// One program's topology decides which devices everyone's overrides cover.
-pub fn check_topology(before: &Content, deploy: &Edit, revision: Revision) -> Result<(), Diagnostics> {
-    let mut after = before.clone();
-    after.edit(deploy.clone(), revision);
-    let rules = |content: &Content| {
-        let program = content.programs.checked().iter().find(|it| it.topology.is_some())?;
-        let behind = program.relations_behind(program.topology);
-        let rules = (0..program.rules.len()).filter(|&rule| behind.contains(&program.rules[rule].head));
-        Some(BTreeSet::from_iter(rules.map(|rule| program.quote(rule).1)))
-    };
-    after.programs.linked()?;
-    if rules(before) == rules(&after) {
-        return Ok(());
-    }
-    let error = Diagnostic::error(
-        "this key is limited, so it may not change the `topology`, which all programs' overrides follow",
-    );
-    Err(error.help("have an administrator with no limits deploy it").into())
 }

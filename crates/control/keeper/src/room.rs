@@ -4,15 +4,18 @@
 //! refuses what it could not take itself, or what too few followers have said that they have room for. If they are wrong,
 //! they say so, and if they are so many that nothing can be saved, the leader gives up its place.
 //! They then go on without that entry.
+//!
+//! A margin is left for single rows and small overrides, as in an emergency. A limited key has a share, and none of that margin
+//! unless it holds only a few rows, as a crew's key does.
 
 use std::time::Duration;
 
 use poletop_plan::{Contact, NodeId};
 
-use crate::Keeper;
 use crate::footprint::{COPIES, Footprint, Size};
 use crate::ledger::{Edit, Pieces, Schedules, encoded_size};
 use crate::wire::Body;
+use crate::{Change, Keeper, Request};
 
 const PLENTY_BYTES: usize = 2 << 30;
 const TELL_EVERY: Duration = Duration::from_secs(1);
@@ -21,6 +24,8 @@ const BELIEVED_FOR: Duration = Duration::from_secs(5);
 const SMALL_BYTES: usize = 64 << 10;
 /// An override of this size, such as a crew's on a few devices, counts as a single row.
 const ROW_BYTES: usize = 1 << 10;
+/// What the rows of a limited key that is no burden may need. It is about fifty short ones.
+const FEW_ROWS_BYTES: usize = 256 << 10;
 /// Long enough for a large entry to be sent to each follower over a slow link.
 const REMEMBERED: Duration = Duration::from_secs(60);
 
@@ -33,27 +38,46 @@ fn with_a_margin(needs: usize) -> usize {
     needs + needs / 4
 }
 
+/// At most, if it is a put or a delete.
+pub(crate) fn needs_of_a_row(change: &Change) -> usize {
+    let (Change::Put { row, .. } | Change::Delete { row, .. }) = change else { return 0 };
+    with_a_margin(Size::of_a_row(row).needs())
+}
+
 impl Keeper {
     /// Why too few keepers could be sent the edit, or could be sent all that it leads to after a restart. An edit that may be
     /// what an emergency calls for is never too large, unless it adds a row, or overrides have `gained` devices by it.
-    pub(crate) fn lack_of_room_for(&self, edit: &Edit, gained: Size) -> Option<String> {
-        let is_one_put = matches!(edit, Edit::Put(rows) if rows.len() == 1);
-        let is_exempt = edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(..) | Edit::Put(_)));
+    pub(crate) fn lack_of_room_for(&self, request: &Request, edit: &Edit, gained: Size) -> Option<String> {
+        let is_one_row = match edit {
+            Edit::Put(rows) => rows.len() == 1,
+            // Only so many are remembered.
+            Edit::Delete { delete, .. } => encoded_size(&delete.key) > ROW_BYTES,
+            _ => false,
+        };
+        let is_exempt =
+            edit.is_rollback() || !(edit.is_deploy() || is_one_row || matches!(edit, Edit::Shadow(..) | Edit::Put(_)));
         if is_exempt && gained.encoded == 0 {
             return None;
         }
         let ahead = self.ahead();
         let mut content = (*ahead.content).clone();
         content.edit(edit.clone(), ahead.next_revision());
-        let adds_rows = content.facts.totals.count > ahead.content.facts.totals.count;
-        if is_one_put && !adds_rows {
+        let [old, new] = [&ahead.content.facts, &content.facts].map(|facts| facts.totals);
+        let slack = if request.remit.is_some() { 0 } else { ROW_BYTES };
+        let adds_rows = new.count > old.count || new.encoded_bytes > old.encoded_bytes + slack;
+        if is_one_row && !adds_rows {
             return None;
         }
+        let held =
+            request.remit.as_ref().map_or(0, |_| Size::of_rows(content.facts.totals_of(&request.operator)).needs());
+        let is_urgent = is_exempt || is_one_row && held <= FEW_ROWS_BYTES;
         let before = self.footprint();
         let after = Footprint { content: Size::of_content(&content), overrides: before.overrides + gained, ..before };
         let grows = adds_rows || gained.encoded > 0 || after.content.encoded > before.content.encoded + SMALL_BYTES;
         let needs = needs_of_an_entry(encoded_size(edit)).max(if grows { after.needs_beyond(before) } else { 0 });
-        let lack = self.lack_of(if is_one_put || is_exempt { needs } else { with_a_margin(needs) })?;
+        let Some(lack) = self.lack_of(if is_urgent { needs } else { with_a_margin(needs) }) else {
+            return self.beyond_its_share(held).filter(|_| adds_rows);
+        };
         Some(if gained.encoded > 0 {
             lack + "help: or lift some of the overrides that it gives more devices\n"
         } else {
@@ -61,7 +85,25 @@ impl Keeper {
         })
     }
 
-    /// The same for an entry of so many bytes, which leads to these schedules.
+    /// `held` is what the rows of a limited key would need.
+    fn beyond_its_share(&self, held: usize) -> Option<String> {
+        let share = FEW_ROWS_BYTES.max(self.spare_at_a_majority().0 / 2);
+        (held > share).then(|| {
+            format!(
+                "error: this key is limited, and its rows would need more than half of the keepers' spare memory, or {:.1} MB\n\
+                 help: delete some of them, or raise `memory_mb` in each keeper's node.toml\n",
+                share as f64 / 1e6
+            )
+        })
+    }
+
+    /// For rows that are not judged one by one, and so must leave the margin alone.
+    pub(crate) fn room_beside_the_margin(&self) -> usize {
+        let footprint = self.footprint();
+        self.spare_at_a_majority().0.saturating_sub(with_a_margin(footprint.needs_beyond(footprint)))
+    }
+
+    /// As for an edit, for an entry of so many bytes, which leads to these schedules.
     pub(crate) fn lack_of_room_for_schedules(&self, entry: usize, next: &Schedules) -> Option<String> {
         let before = self.footprint();
         let after = Footprint { schedules: Size::of_schedules(next), ..before };

@@ -3,7 +3,8 @@ use std::process::ExitCode;
 
 use anstream::eprintln;
 use anyhow::{Context, anyhow, bail};
-use poletop_operator::{Backup, Change, Client, Outcome, new_request_id, printable};
+use poletop_operator::api::{History, Record};
+use poletop_operator::{Backup, Change, Client, HISTORY_RECORDS, Outcome, new_request_id, printable};
 
 use crate::cluster::local_time;
 use crate::saving::{Consent, Saving, sign_again};
@@ -84,15 +85,29 @@ fn read(path: &Path, cluster: &str) -> anyhow::Result<Backup> {
     backup.and_then(|it| it.check_cluster(cluster).map(|()| it)).map_err(|why| anyhow!("{} {why}", path.display()))
 }
 
+/// Back to a record that is not wanted, or to its beginning.
+fn history_while(client: &Client, is_wanted: impl Fn(&Record) -> bool) -> Result<History, poletop_operator::Error> {
+    let mut history = client.history(Some(HISTORY_RECORDS))?;
+    while let Some(first) = history.records.first().filter(|it| is_wanted(it)) {
+        let earlier = client.history_before(first.revision, Some(history.records.len()))?.records;
+        if earlier.is_empty() {
+            break;
+        }
+        history.records.splice(..0, earlier);
+    }
+    Ok(history)
+}
+
 /// Why it must be confirmed: changes were saved after the backup, whether or not the keepers still have them. With the last
 /// revision that the operator knows of once they have been told that.
 fn undone(client: &Client, backup: &Backup) -> (Option<String>, Option<u64>) {
-    let history = match client.history(Some(poletop_operator::HISTORY_RECORDS)) {
+    // Keepers that began again with empty disks use the backup's revisions for later changes.
+    let is_later = |it: &Record| it.revision > backup.revision || it.unix_s > backup.unix_s;
+    let history = match history_while(client, is_later) {
         Ok(history) => history,
         Err(error) => return (Some(format!("What it would undo is not known: {error}")), None),
     };
-    // Keepers that began again with empty disks use the backup's revisions for later changes.
-    let later = history.records.iter().filter(|it| it.revision > backup.revision || it.unix_s > backup.unix_s);
+    let later = history.records.iter().filter(|it| is_later(it));
     let later = Vec::from_iter(later.filter(|record| record.is_undone_by_a_restore() || record.is_of_a_loss()));
     let mut lines = Vec::new();
     if later.iter().any(|record| !record.is_of_a_loss()) {

@@ -8,6 +8,7 @@ use super::Purpose;
 use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
+use crate::room::needs_of_a_row;
 use crate::target::Target;
 use crate::text::shortened;
 use crate::{Answer, Change, Chore, Keeper, Record, Request, RetiredKeys, Ticket, remits, signing_again};
@@ -138,10 +139,17 @@ impl Keeper {
     fn gather(&mut self, first: Asked) -> Vec<Asked> {
         let may_share =
             |keeper: &Keeper, it: &Change| it.is_of_a_fact() && !keeper.could_bring_devices_under_an_override(it);
-        let (is_open, mut batch) = (may_share(self, &first.1.change), vec![first]);
-        let fits =
-            |keeper: &Keeper, next: &Request| may_share(keeper, &next.change) && keeper.objection(next).is_none();
-        while is_open && let Some(next) = self.take_request(&batch, fits) {
+        let is_open = may_share(self, &first.1.change) && !self.desk.requests.waiting.is_empty();
+        let (room, mut needs) =
+            (if is_open { self.room_beside_the_margin() } else { 0 }, needs_of_a_row(&first.1.change));
+        let fits = |keeper: &Keeper, next: &Request, needs: usize| {
+            may_share(keeper, &next.change)
+                && needs + needs_of_a_row(&next.change) <= room
+                && keeper.objection(next).is_none()
+        };
+        let mut batch = vec![first];
+        while is_open && let Some(next) = self.take_request(&batch, |keeper, next| fits(keeper, next, needs)) {
+            needs += needs_of_a_row(&next.1.change);
             batch.push(next);
         }
         batch
@@ -169,9 +177,9 @@ impl Keeper {
         if result.as_ref().is_ok_and(|product| product.assumes_no_stop) && self.knows_of_a_stop() {
             return self.desk.requests.put_back(batch);
         }
-        // Only the first can be refused. Any others are single rows, which the margin allows for.
+        // Only the first can be refused. Any others are single rows, for which there was room.
         let lack_of_room =
-            |product: &Product| self.lack_of_room_for(product.edits.first()?, product.gained_by_overrides);
+            |product: &Product| self.lack_of_room_for(&batch[0].1, product.edits.first()?, product.gained_by_overrides);
         let result = result.and_then(|product| match lack_of_room(&product) {
             Some(reason) => Err(reason),
             None => Ok(product),

@@ -25,6 +25,8 @@ pub struct Lifetimes {
     case: (Revision, Vec<Revision>),
     /// The groups of those facts that are still to be tried, the next one last.
     untried: Vec<Vec<Revision>>,
+    /// The last job was of an end, so an operator's change comes next.
+    has_had_its_turn: bool,
     /// Each with its alarm.
     overdue: BTreeMap<Revision, String>,
 }
@@ -42,7 +44,7 @@ impl Keeper {
         self.desk.lifetimes.overdue.values().filter(|_| self.is_leader())
     }
 
-    /// Goes before operators' changes.
+    /// Takes turns with operators' changes, since there may always be another fact to end.
     pub(super) fn end_facts(&mut self) -> bool {
         let ledger = self.ahead();
         let mortal = ledger.content.facts.lifetimes().map(|(ends, fact)| (ends, fact.revision)).collect::<Vec<_>>();
@@ -62,8 +64,10 @@ impl Keeper {
             lifetimes.case = case;
         }
         let has_news = |group: &Vec<Revision>| group.iter().any(|fact| !lifetimes.overdue.contains_key(fact));
-        if let Some(next) = lifetimes.untried.iter().rposition(has_news) {
+        let gives_way = std::mem::take(&mut lifetimes.has_had_its_turn) && !self.desk.requests.waiting.is_empty();
+        if let Some(next) = lifetimes.untried.iter().rposition(has_news).filter(|_| !gives_way) {
             let facts = lifetimes.untried.remove(next);
+            lifetimes.has_had_its_turn = true;
             self.start_job(Task::End(facts.clone()), Purpose::End(facts));
             return true;
         }

@@ -11,7 +11,7 @@ use crate::change::Terms;
 use crate::ledger::facts::{Layer, Stack, declared_facts, key_of, open_for, puts, spelt, stack_of};
 use crate::ledger::{Content, Edit, Fact, GridModel, NewTexts, listed};
 use crate::target::Target;
-use crate::{Change, ProgramText, Request, remits, signing_again, spell};
+use crate::{Change, ProgramText, Request, signing_again, spell};
 
 /// How a delete names the grid model's own row.
 const OF_THE_MODEL: Revision = Revision(0);
@@ -33,12 +33,10 @@ impl Judge<'_> {
             return self.edit_for(request, target);
         };
         if let Some(base) = based_on {
-            self.check_base(base, target.clone())?;
+            self.check_base(base, target.clone(), matches!(request.change, Change::Deploy { grid: Some(_), .. }))?;
         }
         let (is_limited, edit) = (request.remit.is_some(), self.edit_for(request, target)?);
-        if is_limited {
-            remits::check_topology(self.content, &edit, self.revision)?;
-        }
+        super::sharing::check(self.content, &edit, self.revision, is_limited)?;
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::stranding::check(self.content, &deploy, self.revision)?;
@@ -47,9 +45,19 @@ impl Judge<'_> {
     }
 
     /// A change that was made from an earlier text or grid model would undo what has been deployed of that since.
-    fn check_base(&self, base: Revision, target: Target) -> Result<(), Diagnostics> {
+    /// Patches outlast all but a change that `has_a_model` of its own.
+    fn check_base(&self, base: Revision, target: Target, has_a_model: bool) -> Result<(), Diagnostics> {
         if base >= self.revision {
             return refuse(format!("this was made from revision {base}, and there is no such revision yet"));
+        }
+        if let Some(patch) = self.content.deploys.iter().rfind(|it| has_a_model && it.is_patch && it.revision > base) {
+            let title =
+                format!("this was made from revision {base}, and rows of the grid model were changed meanwhile");
+            let help = format!(
+                "the last were saved as revision {}: see the history, and `poletop grid get` again",
+                patch.revision
+            );
+            return Err(Diagnostic::error(title).help(help).into());
         }
         let target = target.widened(self.content);
         let Some(revision) = target.last_deploy(self.content).filter(|&last| last > base) else { return Ok(()) };

@@ -11,6 +11,7 @@ mod patching;
 mod restoring;
 mod returning;
 mod sealing;
+mod sharing;
 mod sheets;
 mod shelving;
 mod stopping;

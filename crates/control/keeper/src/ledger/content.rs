@@ -21,6 +21,8 @@ const MODELS_KEPT: usize = 3;
 /// Beside the last patch's marks so many are kept, and one more for each few bytes of the grid model, which is about one for each cell.
 const MARKS_KEPT: usize = 50_000;
 const BYTES_FOR_A_MARK: usize = 4;
+/// In revisions, so that every keeper forgets the same.
+const FORGET_EVERY: u64 = 256;
 const LINEAGE_ENTRY_BYTES: usize = 12;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -177,6 +179,9 @@ impl Content {
 
     pub fn edit(&mut self, edit: Edit, revision: Revision) {
         if edit.changes_the_plan() {
+            if self.planned.0 / FORGET_EVERY != revision.0 / FORGET_EVERY {
+                self.forget_old_deletes();
+            }
             self.planned = revision;
         }
         if self.changes_a_fact(&edit, |fact| self.is_switched_by(fact)) {

@@ -21,6 +21,9 @@ use super::{Fact, changed_keys, encoded_size};
 const MAP_BYTES: usize = 600;
 const CELL_BYTES: usize = 64;
 
+/// Beside those of rows that the grid models have. A grid model that is deployed later may have their rows.
+const DELETES_KEPT: usize = 1_000;
+
 /// Later facts have greater places. Each new one's is even, which leaves room for a delete just under it.
 type Place = u64;
 /// In order.
@@ -32,8 +35,11 @@ pub struct Facts {
     by_relation: BTreeMap<String, Buckets>,
     /// Those with a lifetime.
     timed: OrdMap<(Revision, Place), Arc<Fact>>,
+    deletes: OrdMap<(Revision, Place), Arc<Fact>>,
     last_place: Place,
     pub totals: Totals,
+    /// The same, by who put or deleted them.
+    by_operator: OrdMap<String, Totals>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -74,6 +80,10 @@ pub fn bucket_hash<'a>(columns: &[String], cell: impl Fn(&str) -> Option<&'a str
         cell.trim().parse::<Number>().map_err(|_| cell).hash(&mut hasher);
     }
     Some(hasher.finish())
+}
+
+pub fn overhead_of(cells: &NamedRow) -> usize {
+    MAP_BYTES + CELL_BYTES * cells.len()
 }
 
 fn with_relation(relation: &str, bucket: u64) -> u64 {
@@ -151,8 +161,8 @@ impl Facts {
         }
     }
 
-    /// A delete stays until it is repeated, since a put does not bring back what the grid models had. It lies under the timed
-    /// rows that it spares.
+    /// A delete stays until it is repeated or forgotten, since a put does not bring back what the grid models had. It lies under
+    /// the timed rows that it spares.
     pub(super) fn delete(&mut self, delete: &Arc<Fact>, all: bool) {
         let has_its_key = |fact: &Fact| fact.has_one_of(&[&delete.key].into());
         let is_ended = |old: &Fact| match old.row {
@@ -169,6 +179,20 @@ impl Facts {
         bucket.retain(|(_, fact)| fact.revision != put || fact.key != *key);
         self.set(relation, hash, bucket);
         self.forget_empty_relations();
+    }
+
+    /// All but the latest few, and those that cover a put or that a grid model needs.
+    pub(super) fn forget_old_deletes(&mut self, mut is_needed: impl FnMut(&Fact) -> bool) {
+        for delete in Vec::from_iter(self.deletes.values().rev().skip(DELETES_KEPT).cloned()) {
+            let is_covered = |it: &&Arc<Fact>| it.revision < delete.revision && it.has_one_of(&[&delete.key].into());
+            if !self.near(&delete.relation, &delete.key).iter().any(is_covered) && !is_needed(&delete) {
+                self.remove(&delete.relation, &delete.key, delete.revision);
+            }
+        }
+    }
+
+    pub fn totals_of(&self, operator: &str) -> Totals {
+        self.by_operator.get(operator).copied().unwrap_or_default()
     }
 
     /// Of puts that have a lifetime.
@@ -213,7 +237,8 @@ impl Facts {
         let bucket = self.by_relation.get_mut(relation).and_then(|it| it.by_hash.remove(&hash)).unwrap_or_default();
         for (place, fact) in &bucket {
             self.timed.remove(&(fact.revision, *place));
-            self.totals.count_in(fact, usize::wrapping_sub);
+            self.deletes.remove(&(fact.revision, *place));
+            self.count_in(fact, usize::wrapping_sub);
         }
         bucket
     }
@@ -222,10 +247,21 @@ impl Facts {
     fn set(&mut self, relation: &str, hash: u64, bucket: Bucket) {
         for (place, fact) in &bucket {
             self.timed.extend(fact.is_timed().then(|| ((fact.revision, *place), fact.clone())));
-            self.totals.count_in(fact, usize::wrapping_add);
+            self.deletes.extend(fact.row.is_none().then(|| ((fact.revision, *place), fact.clone())));
+            self.count_in(fact, usize::wrapping_add);
         }
         if let Some(buckets) = self.by_relation.get_mut(relation).filter(|_| !bucket.is_empty()) {
             buckets.by_hash.insert(hash, bucket);
+        }
+    }
+
+    fn count_in(&mut self, fact: &Fact, combine: fn(usize, usize) -> usize) {
+        let overhead = fact.row.iter().chain([&fact.key]).map(overhead_of).sum();
+        let encoded = encoded_size(fact);
+        for totals in [&mut self.totals, self.by_operator.entry(fact.operator.clone()).or_default()] {
+            totals.count = combine(totals.count, 1);
+            totals.encoded_bytes = combine(totals.encoded_bytes, encoded);
+            totals.overhead_bytes = combine(totals.overhead_bytes, overhead);
         }
     }
 
@@ -266,15 +302,6 @@ impl Facts {
         }
         self.last_place = change.last_place;
         self.forget_empty_relations();
-    }
-}
-
-impl Totals {
-    fn count_in(&mut self, fact: &Fact, combine: fn(usize, usize) -> usize) {
-        let overhead = fact.row.iter().chain([&fact.key]).map(|cells| MAP_BYTES + CELL_BYTES * cells.len()).sum();
-        self.count = combine(self.count, 1);
-        self.encoded_bytes = combine(self.encoded_bytes, encoded_size(fact));
-        self.overhead_bytes = combine(self.overhead_bytes, overhead);
     }
 }
 

@@ -8,10 +8,12 @@
 //! the rows that are left, the newest of each key of the program in force counts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, NamedRow, Number, Program, Relation, Sheet, Type};
+use poletop_language::{
+    BUILT_IN, Declared, Diagnostic, Diagnostics, Grid, Kind, NamedRow, Number, Program, Relation, Sheet, Type,
+};
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
@@ -93,19 +95,28 @@ impl<'a, T: Copy> Keys<'a, T> {
     }
 }
 
-/// Declares what an IEEE 2030.5 server saves. No program need declare these facts, so they outlast any deploy and cost no compile.
-pub static BUILT_IN: LazyLock<Program> = LazyLock::new(|| {
-    let text = "
-        fact sep2_server(; term: number, disk: text, boot: text) everywhere.
-        fact sep2_registered(lfdi: text; unix_s: number, category: number) everywhere.
-        fact sep2_nmi(lfdi: text; nmi: text) everywhere.";
-    poletop_language::check("poletop", text).expect("it is sound")
-});
+impl Content {
+    /// A delete is needed for as long as a grid model that is kept could have its row, which is if the fact's file has all its cells.
+    pub(super) fn forget_old_deletes(&mut self) {
+        let (models, mut by_fact) = (&self.models, BTreeMap::<String, Option<BTreeSet<String>>>::new());
+        let cells_of = |fact: &str| {
+            let sheets = Vec::from_iter(models.values().filter_map(|model| model.sheet(fact)));
+            let rows = sheets.iter().flat_map(|sheet| (0..sheet.row_count()).map(|row| sheet.row(row)));
+            (!sheets.is_empty()).then(|| rows.flatten().map(|cell| spelt(None, "", cell.trim())).collect())
+        };
+        self.facts.forget_old_deletes(|Fact { relation, key, .. }| {
+            let cells = by_fact.entry(relation.clone()).or_insert_with(|| cells_of(relation));
+            cells.as_ref().is_some_and(|cells| key.values().all(|cell| cells.contains(&spelt(None, "", cell.trim()))))
+        });
+    }
+}
 
-/// What a change to this fact is checked against.
+/// What a change to this fact is checked against. No program has a say in what a built-in fact takes.
 pub fn open_for(content: &Content, fact: &str) -> Result<(Program, Grid), Diagnostics> {
-    let (in_force, declares) = (content.open()?, |program| declared_facts(program).any(|it| it.name == fact));
-    let is_built_in = declares(&BUILT_IN) && !declares(&in_force.0);
+    let in_force = content.open()?;
+    let declared = |program| Some(Declared { program, relation: declared_facts(program).find(|it| it.name == fact)? });
+    let is_built_in =
+        declared(&BUILT_IN).is_some_and(|own| declared(&in_force.0).is_none_or(|it| it.disagreement(own).is_some()));
     Ok(if is_built_in { (BUILT_IN.clone(), Grid::default()) } else { in_force })
 }
 

@@ -27,7 +27,7 @@ pub use bounds::Bounds;
 pub use catalogue::{Catalogue, Edition, Linked, NewTexts, listed};
 pub use content::{Content, Deploy, Edit, LineageChange, PatchedRow};
 pub use custody::{Custody, Hold, HoldersWord, LONGEST_OUTPUT};
-pub use fact_store::{Buckets, Facts, FactsChange, bucket_hash};
+pub use fact_store::{Buckets, Facts, FactsChange, Totals, bucket_hash, overhead_of};
 pub use facts::Fact;
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
@@ -269,7 +269,9 @@ impl Ledger {
                 self.revision
             )
         });
-        self.loss.map(|loss| loss.to_string()).into_iter().chain(out_of_reach)
+        let hazards = self.content.programs.linked().into_iter().flat_map(|it| &it.programs.hazards.0);
+        let hazards = hazards.map(|it| format!("{}. They go on running, but {}", it.title, it.help.join(", and ")));
+        self.loss.map(|loss| loss.to_string()).into_iter().chain(out_of_reach).chain(hazards)
     }
 
     /// The newest revision that it has the content of. The leap after a loss does not count.

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use imara_diff::{Algorithm, Diff, InternedInput};
-use poletop_language::{CsvText, Diagnostics, Grid, Splice};
+use poletop_language::{CsvText, Diagnostics, Grid, Sheet, Splice};
 use serde::{Deserialize, Serialize};
 
 pub type ModelHash = [u8; 32];
@@ -71,11 +71,14 @@ impl GridModel {
         if unread.any(|(name, _)| has_devices(name)) { Err(errors) } else { Ok(grid) }
     }
 
+    /// One file, if it can be read.
+    pub fn sheet(&self, name: &str) -> Option<Arc<Sheet>> {
+        self.files.get(name)?.parsed(name).ok()?.sheets.remove(name)
+    }
+
     fn readable_files(&self) -> (Grid, Diagnostics) {
-        let parse =
-            |(name, file): (&String, &Arc<File>)| file.parsed.get_or_init(|| Grid::of_text(name, &file.text)).clone();
         let (mut grid, mut errors) = (Grid::default(), Diagnostics::default());
-        for parsed in self.files.iter().map(parse) {
+        for parsed in self.files.iter().map(|(name, file)| file.parsed(name)) {
             match parsed {
                 Ok(one) => grid.sheets.extend(one.sheets),
                 Err(more) => errors.0.extend(more.0),
@@ -146,6 +149,10 @@ impl GridModel {
 }
 
 impl File {
+    fn parsed(&self, name: &str) -> Result<Grid, Diagnostics> {
+        self.parsed.get_or_init(|| Grid::of_text(name, &self.text)).clone()
+    }
+
     fn new(text: CsvText) -> Arc<File> {
         Arc::new(File { text, parsed: OnceLock::new() })
     }

@@ -324,7 +324,7 @@ impl Snapshot {
         for name in
             self.content.facts.relations().filter(|&name| facts::declared_facts(&program).all(|it| it.name != *name))
         {
-            let built_in = facts::declared_facts(&facts::BUILT_IN).find(|it| it.name == *name);
+            let built_in = facts::declared_facts(&poletop_language::BUILT_IN).find(|it| it.name == *name);
             let undeclared = facts::puts(built_in, &self.content.facts.of(name)).into_iter();
             rows.extend(undeclared.map(|stack| self.describe(name, stack, built_in.is_some())));
         }

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::directive::Subject;
-use poletop_plan::overrides::Override;
+use poletop_plan::overrides::{Override, STOP};
 
+use crate::ledger::OverrideStep;
 use crate::{Keeper, Request, printable, shortened};
 
 const WHICH_BYTES: usize = 400;
@@ -72,6 +73,20 @@ impl Keeper {
             }
             _ => format!("no override named {name} is in force. `poletop overrides` lists those that are"),
         })
+    }
+
+    /// A stop is never refused, so a limited key has only its latest. That is logged first, and no gateway lets go between the two.
+    pub(super) fn replace_earlier_stops(&mut self, stop: &Request) {
+        let (overrides, new) = (&self.ahead().overrides, stop.subject());
+        if stop.remit.is_none() || !overrides.in_force.contains_key(&new) {
+            return;
+        }
+        let sent = self.overrides.first_sent.0.get(&new).copied().unwrap_or(self.now);
+        let own = overrides.named(STOP).filter(|(_, it)| it.owner == stop.operator).map(|(subject, _)| subject);
+        let earlier = Vec::from_iter(own.filter(|&subject| subject != new && !self.was_given_after(subject, sent)));
+        if !earlier.is_empty() {
+            self.log_override(Vec::new(), OverrideStep::Lift(earlier, None));
+        }
     }
 
     /// For the history, if several overrides have this name: which of them these are.

@@ -103,7 +103,13 @@ impl Keeper {
                 Err(reason) => self.refuse((ticket, request), reason),
             },
             _ => {
-                self.log_new(ticket, &request, [self.piece_of_a_stop(&request)].into(), self.ledger().content.rewired())
+                self.log_new(
+                    ticket,
+                    &request,
+                    [self.piece_of_a_stop(&request)].into(),
+                    self.ledger().content.rewired(),
+                );
+                self.replace_earlier_stops(&request);
             }
         }
         true

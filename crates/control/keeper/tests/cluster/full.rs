@@ -48,3 +48,33 @@ fn a_change_of_grid_is_charged_for_the_devices_that_overrides_gain_by_it() {
     cluster.assert_refuses(with_more_at("f3b1"), "lift some of the overrides");
     cluster.save(with_more_at("f4b1"));
 }
+
+#[test]
+fn a_limited_key_that_fills_its_share_leaves_room_for_everyone_else() {
+    let mut cluster = Cluster::of(3);
+    let facts = "fact offer(id: text) everywhere. fact note(id: number; n: text) everywhere.";
+    cluster.save(deploy("notes.rules", &format!("{CURTAIL} {facts}")));
+    let keepers = cluster.boards.iter_mut().filter_map(|board| board.keeper.as_mut());
+    keepers.for_each(|keeper| keeper.limit_memory(poletop_plan::Memory::new(2_000_000, || 0)));
+    let mut offer = |n: usize| cluster.try_within("fact:offer", put(&format!("offer id=x{n:04000}")));
+    let refusal = (0..1_000).map(&mut offer).find(|answer| !matches!(answer, Answer::Saved { .. }));
+    assert!(matches!(&refusal, Some(Answer::Refused { reason }) if reason.contains("limited")), "{refusal:?}");
+    for n in 0..20 {
+        cluster.save(put(&format!("note id={n} n={:04000}", 0)));
+    }
+}
+
+#[test]
+fn deletes_are_forgotten_unless_a_grid_model_has_their_rows() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("note", |_| "id\n7\n8\n".to_owned()));
+    cluster.save(deploy("notes.rules", &format!("{CURTAIL} fact note(id: number) everywhere.")));
+    cluster.save(delete("note id=7.0"));
+    let keepers = cluster.boards.iter_mut().filter_map(|board| board.keeper.as_mut());
+    keepers.for_each(|keeper| keeper.limit_memory(poletop_plan::Memory::new(4_000_000, || 0)));
+    for ticket in 100..2_600 {
+        cluster.save(delete(&format!("note id={ticket}")));
+    }
+    cluster.save(put("note id=9"));
+    assert_eq!([7, 8, 9].map(|id| cluster.has(&format!("note id={id}"))), [false, true, true]);
+}

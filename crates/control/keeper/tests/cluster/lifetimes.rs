@@ -132,3 +132,17 @@ fn the_status_has_a_fact_that_cannot_end_however_many_alarms_follow_and_has_each
     let alarms = cluster.boards[leader].keeper.as_ref().unwrap().status().alarms;
     assert_eq!(["is put off", "it is a follower"].map(|words| alarms.iter().any(|it| it.contains(words))), [true; 2]);
 }
+
+#[test]
+fn facts_that_end_one_after_another_hold_no_change_up() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("notes.rules", &format!("{CURTAIL} fact note(id: number) everywhere.")));
+    for id in 0..60 {
+        cluster.save(put_for(&format!("note id={id}"), Some(100 + id)));
+    }
+    cluster.compile_time = seconds(2);
+    cluster.run_for(seconds(105));
+    let asked = cluster.now;
+    cluster.save(put(BRIEF));
+    assert!(cluster.now - asked < seconds(7), "it took {:?}", cluster.now - asked);
+}

@@ -229,3 +229,12 @@ fn a_patch_of_a_facts_row_is_refused_if_an_operators_delete_or_put_would_hide_it
     cluster.assert_refuses(patch(&[], &[("ceiling", "feeder\nf2\n")]).shelving_all(), "use `poletop delete`");
     cluster.save(patch(&[], &[("ceiling", "feeder\nf1\n")]));
 }
+
+#[test]
+fn a_whole_model_that_was_made_before_a_patch_is_refused_with_any_consent() {
+    let mut cluster = Cluster::of(3);
+    let patched = cluster.save(add_inverter(1));
+    let stale = grid_with("feeder", |text| text.replace("12.47", "13.2")).shelving(vec!["inverter".into()]);
+    cluster.assert_refuses(stale.based_on(Some(patched - 1)), "rows of the grid model were changed meanwhile");
+    cluster.save(deploy("same.rules", CURTAIL).based_on(Some(patched - 1)));
+}

@@ -55,7 +55,7 @@ impl Cluster {
         self.read().as_deployed().unwrap().1.sheets.contains_key("note")
     }
 
-    fn try_within(&mut self, remit: &str, change: Change) -> Answer {
+    pub fn try_within(&mut self, remit: &str, change: Change) -> Answer {
         let (leader, ticket) = (self.settle(3), Ticket(self.requests.len() as u64));
         let request = Request::unsigned(format!("<{ticket:?}>"), change);
         self.requests.push(request.id.clone());
@@ -443,4 +443,67 @@ fn a_restore_keeps_the_keepers_own_deploys_though_the_backup_has_a_later_one() {
     assert!(cluster.history()[3].contains("stopgap.rules"));
     cluster.save(Change::rollback_of(Some(ProgramName::MAIN), false, Some(4)));
     assert_eq!(cluster.files(), "stopgap market-4 thermal-5");
+}
+
+#[test]
+fn a_deploy_is_refused_if_its_topology_would_differ_from_another_programs() {
+    let with = |name: &str, rule: &str| {
+        let declared = "table feeder(id; controller) at controller. view on(bus, feeder) topology.";
+        deploy(&format!("{name}.rules"), &format!("{} {declared} {rule}", text(name, 4)))
+    };
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(with("market", "on(B, \"f1\") if bus(B, _)."));
+    cluster.save(with("thermal", "on(Bus, \"f1\") if bus(Bus, _)."));
+    cluster.assert_refuses(with("thermal", "on(B, \"f2\") if bus(B, _)."), "different rules for the `topology`");
+}
+
+#[test]
+fn a_shared_name_does_not_take_the_place_of_another_programs_view() {
+    let mut cluster = Cluster::of_three_teams();
+    let view = "high(B) if bus(B, _). limit(I, 1) if inverter(I, B, _), high(B).";
+    cluster.save(deploy("high.rules", &(text("thermal", 5) + view)));
+    let fact = deploy("fact.rules", &(text("market", 4) + " fact high(bus) at bus."));
+    cluster.assert_refuses(fact, "`high` now means `thermal.high`");
+    cluster.save(deploy("own.rules", &(text("market", 4) + view)));
+}
+
+#[test]
+fn another_programs_state_or_range_refuses_no_put_and_no_override() {
+    let mut cluster = Cluster::of_three_teams();
+    let state = "state thermal_cap(inverter; on: 0..1 starts 0) at inverter. limit(I, 2) if thermal_cap(I, 1).";
+    for name in ["a", "z"] {
+        cluster.save(deploy(
+            "own.rules",
+            &(text(name, 4).replace("kw: number) at inverter take", "kw: 1..9) at inverter take") + state),
+        ));
+    }
+    cluster.save(put("thermal_cap inverter=f1i0 kw=1"));
+    let crews = r#"{"do": "override", "name": "wo", "output": "limit", "at_most": "0", "on": ["inverter/f1i0"], "reason": "a crew"}"#;
+    cluster.save(serde_json::from_str(crews).unwrap());
+}
+
+#[test]
+fn a_built_in_fact_is_declared_as_it_is_built_in() {
+    let mut cluster = Cluster::of_three_teams();
+    let declaring = |columns: &str| {
+        deploy("homes.rules", &format!("{} fact sep2_nmi(lfdi: text{columns}) everywhere.", text("market", 4)))
+    };
+    cluster.assert_refuses(declaring(""), "declare the fact `sep2_nmi` differently");
+    cluster.save(declaring("; nmi: text"));
+}
+
+#[test]
+fn a_limited_keys_repeated_stops_are_one() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(Change::Stop { reason: "another's".into() });
+    for nth in 0..5 {
+        let answer = cluster.try_within("program:market", Change::Stop { reason: format!("closed {nth}") });
+        assert!(matches!(answer, Answer::Saved { .. }), "{answer:?}");
+    }
+    cluster.run_for(seconds(1));
+    let leader = cluster.settle(3);
+    let in_force = cluster.boards[leader].keeper.as_ref().unwrap().overrides(usize::MAX);
+    let mut reasons = Vec::from_iter(in_force.into_iter().map(|it| it.reason));
+    reasons.sort();
+    assert_eq!(reasons, ["another's", "closed 4"]);
 }
