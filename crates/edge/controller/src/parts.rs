@@ -292,6 +292,14 @@ impl Parts {
         }
     }
 
+    pub fn hear_receipt(&mut self, from: NodeId, channel: Channel, number: u8, now: Instant) {
+        if let Some((key, Port::Below(place))) = self.find(channel, true)
+            && let Some(Slot { running: Some(running), .. }) = self.slots.get_mut(&key)
+        {
+            running.hear_receipt(place, from, number, now);
+        }
+    }
+
     /// The gateway's readings do not count, but it must not be taken for dead.
     pub fn hear_of_a_dropped_note(&mut self, gateway: Sender, channel: Channel, now: Instant) {
         if let Some((key, Port::Below(place))) = self.find(channel, true)

@@ -88,6 +88,8 @@ pub enum Message {
     Keepalive(u8),
     /// To a gateway: these hosts are waiting to hear from it. From a host to a twin: it has not met these gateways.
     Wanted(Vec<NodeId>),
+    /// For a note that [asks](Note::receipt) for one. The receiver's [`link`](crate::link) sends it.
+    NoteReceipt(Channel, u8),
 }
 
 /// How slices spread. See the controller's `stock`.

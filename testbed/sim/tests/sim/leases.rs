@@ -91,6 +91,41 @@ fn news_is_as_quick_long_after_the_last_beat_and_with_the_first_host_dead() {
     }
 }
 
+/// The swell begins during the outage. With no comparison, the cut is only a move.
+#[test]
+fn no_outage_of_a_gateways_link_loses_a_cut() {
+    let droop = "limit(I, 5 * clamp((1.25 - V) / 0.05, 0, 1)) if inverter(I, B), bus(B, F, _), peak(F, V).";
+    for (rules, lasting) in [(CUT_IF_HOT, 0.6), (CUT_IF_HOT, 9.0), (droop, 0.6)] {
+        let mut stage = declaring("lease 1 h.", village(rules, 8.0 + lasting));
+        swell(&mut stage, 5.05, 20.0);
+        let buses = poletop_scenario::cells(&stage.0.grid.clone(), "inverter", ["id", "bus"]).concat().join(" ");
+        let bus = buses.split(' ').skip_while(|&it| it != "f1i0").nth(1).unwrap();
+        let outcome = play(with_fault_at(bus, stage, 5.0, CUT, lasting));
+        let late = Vec::from_iter(cuts(&outcome, "f1i0").iter().map(|at| at - 5.0 - lasting));
+        assert!(matches!(late[..], [0.0..0.6]), "{rules} {lasting}: {late:?}");
+    }
+}
+
+#[test]
+fn no_outage_of_a_sites_hosts_loses_a_cut_from_another_site() {
+    let rules = "top(max V) if voltage(_, V).
+        limit(I, 5) if inverter(I, _). limit(I, 0) if inverter(I, _), top(V), V > 1.2.";
+    let mut stage = declaring("lease 1 h.", village(rules, 9.0));
+    swell(&mut stage, 5.05, 20.0);
+    for host in stage.hosts_of("bus/f2b1") {
+        for outcome in Stage(stage.0.clone()).fault(5.0, CUT, named(&[&host]), 0.6).draws(2).map(play) {
+            for inverter in outcome.inverters("feeder", "f2") {
+                assert!(matches!(cuts(&outcome, inverter)[..], [5.0..6.4]), "{host}: {:?}", cuts(&outcome, inverter));
+            }
+        }
+    }
+    let all = named(&stage.hosts_of("bus/f2b1"));
+    let outcome = play(stage.fault(5.0, CUT, all, 0.6));
+    for inverter in outcome.inverters("feeder", "f2") {
+        assert!(matches!(cuts(&outcome, inverter)[..], [5.0..6.4]), "{:?}", cuts(&outcome, inverter));
+    }
+}
+
 /// Another gateway of its feeder is dead throughout, so no answer is younger than the new start's sessions.
 #[test]
 fn a_restart_under_a_running_lease_renews_the_value_in_force() {

@@ -113,9 +113,14 @@ impl Banding {
         }
     }
 
+    /// Whether the neighbour has yet to say that it works to ours.
+    pub fn is_untold(&self) -> bool {
+        self.ours.as_ref().is_some_and(|ours| ours.digest != self.acknowledged)
+    }
+
     pub fn write(&self, note: &mut Note) {
         note.banded = self.theirs.as_ref().map_or(0, |theirs| theirs.digest);
-        note.bands = self.ours.clone().filter(|ours| ours.digest != self.acknowledged);
+        note.bands = self.ours.clone().filter(|_| self.is_untold());
     }
 }
 

@@ -29,12 +29,14 @@ pub struct Note {
     pub banded: u8,
     /// The sender is waiting for a frame whose readings were all taken after this many milliseconds from now.
     pub awaits_ms: Option<i16>,
+    /// The sender goes on sending its answer until it has a [receipt](crate::Message::NoteReceipt) with this number.
+    pub receipt: Option<u8>,
 }
 
 impl Note {
     /// With no bands, and awaiting nothing.
     pub fn new(channel: Channel, header: Header, frame: Option<Dated>) -> Note {
-        Note { channel, header, frame, bands: None, banded: 0, awaits_ms: None }
+        Note { channel, header, frame, bands: None, banded: 0, awaits_ms: None, receipt: None }
     }
 
     /// Names travel as their distance from the receiver's first, so that those of its own choices are short. 0 is no name.

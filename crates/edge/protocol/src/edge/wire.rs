@@ -1,8 +1,7 @@
 //! Notes and frames as bytes. A busy gateway has ten a second, so a field that is empty costs one bit.
 //!
 //! Each form begins with a variable-length integer that has a bit for each field, the commonest first. The fields that are
-//! present follow in that order. A build that adds a field puts it at the end of the block that is called *later*, which has a
-//! length, so that earlier builds skip it.
+//! present follow in that order.
 
 use std::sync::Arc;
 
@@ -114,15 +113,6 @@ impl Reader<'_> {
         }
         Some(block)
     }
-
-    /// The rest of that block is skipped.
-    fn first_of_later<T: DeserializeOwned + Default>(&mut self) -> Option<T> {
-        self.option::<Vec<u8>>()?.map_or(Some(T::default()), |block| postcard::from_bytes(&block).ok())
-    }
-
-    fn skip_later(&mut self) -> Option<()> {
-        self.block().map(drop)
-    }
 }
 
 fn write_proofs(proofs: &[Proof]) -> Bytes {
@@ -157,7 +147,7 @@ fn read_proofs(mut bytes: &[u8]) -> Option<Box<[Proof]>> {
     Some(proofs.into())
 }
 
-fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mut Bytes) {
+fn write_frame(Dated { age_ms, frame }: &Dated, bytes: &mut Bytes) {
     let mut writer = Writer::default();
     writer.always(&(age_ms, frame.id));
     writer.field(&frame.edition);
@@ -177,10 +167,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, later: Option<&[u8]>, bytes: &mu
     writer.field(&frame.premature);
     writer.field(&frame.unreached);
     writer.flag(frame.lacks_the_living);
-    let mut added = Bytes::new();
-    append(&mut added, &(frame.left_for, frame.rewired_after));
-    added.extend_from_slice(later.unwrap_or_default());
-    writer.option(Some(&added[..]).filter(|added| added.iter().any(|&byte| byte != 0)));
+    writer.field(&(frame.left_for, frame.rewired_after));
     writer.flag(frame.shares_rows);
     writer.field(&frame.strays);
     writer.field(&frame.held_ms);
@@ -219,7 +206,7 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
         lacks_the_living: reader.flag(),
         ..Frame::empty(id, Instant::LONG_AGO)
     };
-    (frame.left_for, frame.rewired_after) = reader.first_of_later()?;
+    (frame.left_for, frame.rewired_after) = reader.field()?;
     frame.shares_rows = reader.flag();
     frame.strays = reader.field()?;
     frame.held_ms = reader.field()?;
@@ -233,7 +220,7 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
 }
 
 /// All but its channel.
-fn write_note(note: &Note, later: Option<&[u8]>) -> Bytes {
+fn write_note(note: &Note) -> Bytes {
     let (mut writer, mut bytes) = (Writer::default(), Bytes::new());
     writer.flag(note.is_up());
     match &note.header {
@@ -253,10 +240,10 @@ fn write_note(note: &Note, later: Option<&[u8]>) -> Bytes {
     writer.field(&note.banded);
     writer.option(note.bands.as_ref());
     writer.option(note.awaits_ms.as_ref());
-    writer.option(later);
+    writer.option(note.receipt.as_ref());
     writer.finish(&mut bytes);
     if let Some(frame) = &note.frame {
-        write_frame(frame, later, &mut bytes);
+        write_frame(frame, &mut bytes);
     }
     bytes
 }
@@ -279,7 +266,8 @@ fn read_note(bytes: &[u8]) -> Option<Note> {
         banded: reader.field()?,
         bands: reader.option()?,
         awaits_ms: reader.option()?,
-        frame: match reader.skip_later().map(|()| reader.bytes)? {
+        receipt: reader.option()?,
+        frame: match reader.bytes {
             [] => None,
             rest => Some(read_frame(rest, MOST_PLANS)?),
         },
@@ -302,7 +290,7 @@ impl Unaddressed {
 
 impl Serialize for Unaddressed {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&write_note(&self.0, None))
+        serializer.serialize_bytes(&write_note(&self.0))
     }
 }
 
@@ -316,7 +304,7 @@ impl<'de> Deserialize<'de> for Unaddressed {
 
 impl Serialize for Note {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.channel, write_note(self, None)).serialize(serializer)
+        (self.channel, write_note(self)).serialize(serializer)
     }
 }
 
@@ -329,7 +317,7 @@ impl<'de> Deserialize<'de> for Note {
 impl Serialize for Dated {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut bytes = Bytes::new();
-        write_frame(self, None, &mut bytes);
+        write_frame(self, &mut bytes);
         serializer.serialize_bytes(&bytes)
     }
 }
@@ -416,6 +404,7 @@ mod tests {
             header,
             bands,
             awaits_ms: Some(-12),
+            receipt: Some(31),
             frame: Some(Dated { age_ms: 1_300, frame: Arc::new(frame) }),
             ..note
         }
@@ -437,15 +426,7 @@ mod tests {
     }
 
     #[test]
-    fn fields_that_a_later_build_adds_are_skipped() {
-        for note in samples() {
-            let read = read_note(&write_note(&note, Some(&[255, 0, 7]))).map(|read| Unaddressed(read).on(note.channel));
-            assert_eq!(read, Some(note));
-        }
-    }
-
-    #[test]
     fn a_busy_gateways_note_has_sixteen_bytes_beside_its_values() {
-        assert_eq!(write_note(&busy(), None).len(), 16 + 8);
+        assert_eq!(write_note(&busy()).len(), 16 + 8);
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use poletop_plan::Band;
+use poletop_plan::{Band, NodeId};
 
 use super::caller::{Caller, News, Service};
 use super::table::Table;
@@ -62,9 +62,18 @@ impl Host {
 
     fn repeat_news(&mut self, now: Instant) {
         self.repeat_at = Instant::NEVER;
-        if self.twins_told.iter().filter(|&&told| now - told < TICK).count() < 2 {
+        let are_receipts_sent = self.rhythm.timing.is_long();
+        if !are_receipts_sent && self.twins_told.iter().filter(|&&told| now - told < TICK).count() < 2 {
             self.callers.iter_mut().filter(|caller| caller.told_news >= now - TICK).for_each(|caller| caller.owe(now));
             self.arm(0..self.callers.len(), now);
+        }
+    }
+
+    /// This node, at this place, has had the note that asked for this receipt.
+    pub fn hear_receipt(&mut self, place: usize, node: NodeId, number: u8, now: Instant) {
+        if let Some(at) = self.caller(place, node) {
+            self.callers[at].telling.hear_receipt(number);
+            self.arm(at..at + 1, now);
         }
     }
 
@@ -182,7 +191,7 @@ impl Host {
             let next = self.callers[at].next_timer(service, now);
             assert!(next > now, "a note settles all that is due");
             self.timers.set(at, next);
-            if is_answered && is_a_move {
+            if is_answered && is_a_move && !(self.places[place].is_gateway && self.rhythm.timing.is_long()) {
                 self.follow_up(at, now);
             }
             if self.callers[at].called == now {
@@ -199,7 +208,7 @@ impl Host {
     }
 
     /// Only one host tells a move, and a calm child would not notice its loss until the next beat. So a gateway is told again,
-    /// and a part is called if it says nothing, since it may have died.
+    /// unless it is to send a receipt, and a part is called if it says nothing, since it may have died.
     fn follow_up(&mut self, at: usize, now: Instant) {
         let Caller { place, told_move, .. } = &mut self.callers[at];
         // In a run of moves, each makes up for the last.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use poletop_plan::{Band, NodeId};
 
+use super::telling::Telling;
 use super::wants::Wants;
 use crate::budget::Budget;
 use crate::edge::{
@@ -49,6 +50,8 @@ pub struct Caller {
     owed: Instant,
     /// Whether the answer has moved since it was last sent.
     has_moved: bool,
+    /// The same, if that is news.
+    has_news: bool,
     /// When one that had moved was last sent.
     moved: Instant,
     /// When it was last sent a move that it was not waiting for.
@@ -71,6 +74,7 @@ pub struct Caller {
     calls: CallTokens,
     pub called: Instant,
     reminded: Instant,
+    pub telling: Telling,
     pub banding: Banding,
     pub awaiting: Awaiting,
 }
@@ -109,6 +113,8 @@ pub struct News<'a> {
 enum Timer {
     /// An echo, new bands, or an answer that has moved or is fuller.
     Owed,
+    /// The child has sent no receipt.
+    Repeat,
     /// The answer is fresher, and the child is waiting for that.
     Renewal,
     /// The younger readings that the child asked for have come.
@@ -120,7 +126,7 @@ enum Timer {
 }
 
 impl Timer {
-    const ALL: [Timer; 5] = [Timer::Owed, Timer::Renewal, Timer::Awaited, Timer::Reminder, Timer::Call];
+    const ALL: [Timer; 6] = [Timer::Owed, Timer::Repeat, Timer::Renewal, Timer::Awaited, Timer::Reminder, Timer::Call];
 }
 
 impl Caller {
@@ -150,6 +156,7 @@ impl Caller {
             has_only_asked: false,
             owed: Instant::NEVER,
             has_moved: false,
+            has_news: false,
             moved: Instant::LONG_AGO,
             told_move: Instant::LONG_AGO,
             repeats: 0,
@@ -165,6 +172,7 @@ impl Caller {
             calls: CallTokens::FULL,
             called: Instant::LONG_AGO,
             reminded: Instant::LONG_AGO,
+            telling: Telling::default(),
             banding: Banding::default(),
             awaiting: Awaiting::NOTHING,
         }
@@ -289,7 +297,7 @@ impl Caller {
             _ => None,
         };
         if let Some(time) = told_at {
-            self.told_news = time;
+            (self.told_news, self.has_news) = (time, true);
             return self.owe(time);
         }
         // In a large scope gateways come and go all the time. Under a long lease that alone is worth no packet.
@@ -369,6 +377,10 @@ impl Caller {
         let affordable = || self.calls.ready_at().max(self.called.max(self.reminded) + self.schedule.retry());
         let (from, until) = match timer {
             Timer::Owed => (answer.and(Some(self.owed))?, Instant::NEVER),
+            // One that has been given up is called, and asks for an answer as it replies.
+            Timer::Repeat => {
+                (answer.and(service.held).and(self.telling.repeat_at(self.sent_at, &self.schedule))?, Instant::NEVER)
+            }
             Timer::Renewal if self.is_back_with_a_twin(service.better_twin_heard, service.rhythm, now) => return None,
             Timer::Renewal => {
                 let sent = self.sent.as_ref()?;
@@ -446,6 +458,13 @@ impl Caller {
         self.has_moved && self.asked.1 <= self.sent_at
     }
 
+    /// Whether the answer that is about to go tells it something that it would not ask for again. Any host's echo ends its asking.
+    fn needs_a_receipt(&self, is_awaited: bool, now: Instant) -> bool {
+        let is_an_echo = self.asked.1 > self.sent_at && self.is_first;
+        let has_bands = self.banding.is_untold() && self.takes_our_bands(now) && self.owed <= now;
+        self.has_news || !is_an_echo && (self.has_moved || has_bands || is_awaited)
+    }
+
     /// Whether it has reason to be urgent, even if it has had every answer.
     fn is_alarmed(&self, now: Instant) -> bool {
         self.sent.as_ref().is_none_or(|sent| now - sent.oldest + self.hop >= self.schedule.alarm)
@@ -478,9 +497,14 @@ impl Caller {
         // A call would keep a part's host sending long after its children had left it.
         let is_call = is_call || is_reminder && service.held.is_some_and(|held| held.frame.descent_ms == 0);
         // A child that is called for its frame has its answers from another host.
-        let is_wanted = self.owed <= now || now < self.listens_until(service.rhythm);
+        let is_a_repeat = self.time_of(Timer::Repeat, service, now) == Some(now);
+        let is_wanted = self.owed <= now || is_a_repeat || now < self.listens_until(service.rhythm);
         let answer = service.answer.filter(|answer| is_wanted && now - answer.oldest < self.schedule.lease);
         if let Some(answer) = answer {
+            if service.rhythm.timing.is_long() && self.needs_a_receipt(is_awaited, now) {
+                self.telling.begin(now);
+            }
+            self.has_news = false;
             self.moves.take(now);
             if std::mem::take(&mut self.has_moved) {
                 self.moved = now;
@@ -507,6 +531,7 @@ impl Caller {
             (self.told_terms, self.told_beat) = (now, service.rhythm.beat);
         }
         let mut note = Note::new(self.channel, Header::Down(Down { echo, is_call, terms }), frame);
+        note.receipt = self.telling.receipt_wanted().filter(|_| has_frame);
         self.banding.write(&mut note);
         note.bands.take_if(|_| !self.takes_our_bands(now));
         self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);

@@ -13,6 +13,7 @@ mod marking;
 mod mirror;
 mod mirroring;
 mod table;
+mod telling;
 #[cfg(test)]
 mod tests;
 mod waiting;
