@@ -1,4 +1,5 @@
-// LD_PRELOAD, for x86-64: this process's monotonic clocks are behind by the nanoseconds in the file that LOST_TIME names.
+// LD_PRELOAD, for x86-64: this process's monotonic clocks are behind by the nanoseconds in the file that LOST_TIME names,
+// and its calendar is ahead by the seconds in CALENDAR_AHEAD.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -12,7 +13,8 @@
 #include <time.h>
 #include <unistd.h>
 
-static volatile long *lost;
+static long none, ahead;
+static volatile long *lost = &none;
 
 static long call(long n, long a, long b, long c, long d, long e, long f) {
     register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
@@ -32,6 +34,7 @@ static int read_clock(clockid_t id, struct timespec *t) {
         result = call(SYS_clock_gettime, id, (long)t, 0, 0, 0, 0);
     } while (before != *lost);
     if (!result && (id == CLOCK_MONOTONIC || id == CLOCK_MONOTONIC_RAW || id == CLOCK_BOOTTIME)) shift(t, -before);
+    if (!result && id == CLOCK_REALTIME) t->tv_sec += ahead;
     return result;
 }
 
@@ -43,7 +46,7 @@ long syscall(long n, ...) {
     for (int i = 0; i < 6; i++) a[i] = va_arg(list, long);
     va_end(list);
     struct timespec deadline;
-    if (lost && n == SYS_futex && (a[1] & 0x17f) == FUTEX_WAIT_BITSET && a[3]) {
+    if (n == SYS_futex && (a[1] & 0x17f) == FUTEX_WAIT_BITSET && a[3]) {
         deadline = *(struct timespec *)a[3];
         if (deadline.tv_sec < 1L << 32) shift(&deadline, *lost);
         a[3] = (long)&deadline;
@@ -56,8 +59,10 @@ long syscall(long n, ...) {
 
 // poletop calls the vDSO directly, where faketime does not see it. So this process's own copy of that is redirected.
 __attribute__((constructor)) static void begin(void) {
-    if (!getenv("LOST_TIME")) return;
-    lost = mmap(0, sizeof *lost, PROT_READ, MAP_SHARED, open(getenv("LOST_TIME"), O_RDONLY | O_CLOEXEC), 0);
+    char *file = getenv("LOST_TIME"), *seconds = getenv("CALENDAR_AHEAD");
+    if (!file && !seconds) return;
+    if (file) lost = mmap(0, sizeof *lost, PROT_READ, MAP_SHARED, open(file, O_RDONLY | O_CLOEXEC), 0);
+    if (seconds) ahead = atol(seconds);
     char *entry = dlsym(dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD), "__vdso_clock_gettime");
     if (entry[0] == '\xe9') entry += 5 + *(int *)(entry + 1);
     unsigned char jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};

@@ -1,4 +1,4 @@
-"""Nodes whose monotonic clocks stand still while they are paused, as a virtual machine's may. Their calendars stay right."""
+"""Nodes whose monotonic clocks stand still while they are paused, as a virtual machine's may, or whose calendars are wrong."""
 
 import mmap
 import struct
@@ -11,12 +11,22 @@ from .processes import Processes
 from .waiting import now
 
 
+def _preload() -> str:
+    if not (library := Path("clocks.so").resolve()).exists():
+        subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", library, Path(__file__).with_suffix(".c")], check=True)
+    return f"LD_PRELOAD={library}"
+
+
+def calendar_ahead(seconds: float) -> list[str]:
+    """What must come before a command for its calendar to be so far ahead."""
+    return ["env", f"CALENDAR_AHEAD={seconds:.0f}", _preload()]
+
+
 class Clocks:
     """Make it before the nodes start. Each gets a clock of its own, which began a second after the last one's."""
 
     def __init__(self, cluster: Processes, nodes: Iterable[str]) -> None:
-        self.cluster, library = cluster, Path("clocks.so").resolve()
-        subprocess.run(["cc", "-O1", "-shared", "-fPIC", "-o", library, Path(__file__).with_suffix(".c")], check=True)
+        self.cluster = cluster
         self._lost: dict[str, mmap.mmap] = {}
         self._since: dict[str, float] = {}
         for place, node in enumerate(nodes):
@@ -24,7 +34,7 @@ class Clocks:
             path.write_bytes(struct.pack("q", place * 10**9))
             with path.open("r+b") as file:
                 self._lost[node] = mmap.mmap(file.fileno(), 8)
-            cluster.wrappers[node] = ["env", f"LOST_TIME={path}", f"LD_PRELOAD={library}"]
+            cluster.wrappers[node] = ["env", f"LOST_TIME={path}", _preload()]
 
     def behind(self, node: str) -> float:
         """By how many seconds its clock is behind `now`."""

@@ -1,0 +1,11 @@
+# A second blackout ended every timed tag
+
+**Found by** a tester (a model) who wrote none of the code.
+
+**How it showed.** A cap of 0 and an override were each given `--for 8h`. The keepers lost power and ran for a while with calendars that had not been set, in 1970. They lost power again, and started with right calendars. Both ended at once, 8 h early, and the inverters went to full power.
+
+**Cause.** `Clock::mark` in `crates/control/keeper/src/clock.rs` writes an unset calendar to the disk, and `Clock::new` takes all that has been gained since for time off. A gateway distrusts a calendar from before 2025, and a keeper does not.
+
+**Fix.** Open.
+
+**Test.** The story [`a_second_blackout_ends_every_timed_tag`](../../testbed/checks/bugs/tests/found_core/a_second_blackout_ends_every_timed_tag.py).
