@@ -1,6 +1,6 @@
 """A gateway whose clock has stood still computes setpoints from a schedule's row that has ended, though its calendar is right.
 
-Six inverters have an envelope of 10 kW, and then one of 0. Their gateways' virtual machines are paused until 3 s after that change.
+Twenty inverters have an envelope of 10 kW, and then one of 0. Their gateways' virtual machines are paused until 3 s after that change.
 Each finds at once that it has lost time, and ends its leases. It then grants 10 kW afresh, until it next reads the calendar.
 
 Right: nothing is computed from a row that has ended.
@@ -16,7 +16,7 @@ from rig.cluster import Cluster
 from rig.equipment import send
 from rig.story import WITHOUT, background, main, needs, now, size, write
 
-BUSES = [f"bus/b{n}" for n in range(6)]
+BUSES = [f"bus/b{n}" for n in range(20)]
 PROGRAM = """table bus(id; controller) at controller.
 schedule envelope(bus; kw: 0..100) at bus.
 output limit(bus; kw: number) at bus take min.
