@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) who wrote none of the code.
 
-**How it showed.** Gateways were paused with their clocks while an envelope fell from 10 kW to 0. They woke 3 s after that, with right calendars, and saw that they had lost time. About a quarter of them then wrote 10 kW afresh, by rule, for under a second.
+**How it showed.** Gateways were paused with their clocks while an envelope fell from 10 kW to 0. They woke 3 s after that, with right calendars, and saw that they had lost time. In most runs, up to two thirds of them then wrote 10 kW afresh, by rule, for under a second.
 
 **Cause.** `do_chores` in `crates/edge/daemon/src/gateway/daemon.rs` reads the calendar once a second, and the gateway carries that on by its own clock. `allow_for_lost_time` in `crates/edge/gateway/src/timekeeping.rs` does not void it.
 
