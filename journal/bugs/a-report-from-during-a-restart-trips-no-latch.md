@@ -4,7 +4,7 @@
 
 **How it showed.** A slow meter reported 1.2 pu while its gateway restarted, and its driver sent that report again as the manual asks. The inverter was given full power on that reading, and the `kept` latch did not trip. `why` blamed the links.
 
-**Cause,** by reading. A `kept` state starts with `acted` set to now (`crates/edge/gateway/src/states/mod.rs:189`), and `admits` (`states/commands.rs:109`) refuses a jump on any sample from before that. The disk does not keep when it last acted. Meanwhile the state counts as sound, so nothing fails safe. By reading, a latch that a deploy adds, and a `hold` output (`outputs/held.rs:79`), do the same.
+**Cause,** by reading. A `kept` state starts with `acted` set to now (`crates/edge/gateway/src/states/mod.rs:189`), and `admits` (`states/commands.rs:109`) refuses a jump on any sample from before that. The disk does not keep when it last acted. Meanwhile the state counts as sound, so nothing fails safe. A latch that a deploy adds after such a report does the same, with no fault; that was played too. By reading, so does a `hold` output (`outputs/held.rs:79`). Under a long lease a further high report then waits for a renewal, since it changes no comparison.
 
 **Open.**
 
