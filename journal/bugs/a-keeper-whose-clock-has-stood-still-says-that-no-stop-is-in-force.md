@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_keeper_whose_clock_has_stood_still_says_that_no_stop_is_in_force`](../../testbed/checks/bugs/tests/found_core/a_keeper_whose_clock_has_stood_still_says_that_no_stop_is_in_force.py).
+**Test.** The story [`a_keeper_whose_clock_has_stood_still_says_that_no_stop_is_in_force`](../../testbed/checks/bugs/tests/clocks/a_keeper_whose_clock_has_stood_still_says_that_no_stop_is_in_force.py).

@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_leaders_wrong_calendar_lets_a_deploy_drop_a_schedule_unasked`](../../testbed/checks/bugs/tests/found_core/a_leaders_wrong_calendar_lets_a_deploy_drop_a_schedule_unasked.py).
+**Test.** The story [`a_leaders_wrong_calendar_lets_a_deploy_drop_a_schedule_unasked`](../../testbed/checks/bugs/tests/clocks/a_leaders_wrong_calendar_lets_a_deploy_drop_a_schedule_unasked.py).

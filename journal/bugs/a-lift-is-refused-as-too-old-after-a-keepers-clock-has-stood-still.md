@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_lift_is_refused_as_too_old_after_a_keepers_clock_has_stood_still`](../../testbed/checks/bugs/tests/found_core/a_lift_is_refused_as_too_old_after_a_keepers_clock_has_stood_still.py).
+**Test.** The story [`a_lift_is_refused_as_too_old_after_a_keepers_clock_has_stood_still`](../../testbed/checks/bugs/tests/clocks/a_lift_is_refused_as_too_old_after_a_keepers_clock_has_stood_still.py).

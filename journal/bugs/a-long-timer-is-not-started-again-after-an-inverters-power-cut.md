@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_long_timer_is_not_started_again_after_an_inverters_power_cut`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_long_timer_is_not_started_again_after_an_inverters_power_cut`, in `testbed/checks/bugs/tests/equipment`.

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_notification_that_was_given_up_arrives_after_the_stop`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_notification_that_was_given_up_arrives_after_the_stop`, in `testbed/checks/bugs/tests/equipment`.

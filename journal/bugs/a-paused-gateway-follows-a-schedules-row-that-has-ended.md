@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_paused_gateway_follows_a_schedules_row_that_has_ended`](../../testbed/checks/bugs/tests/found_core/a_paused_gateway_follows_a_schedules_row_that_has_ended.py).
+**Test.** The story [`a_paused_gateway_follows_a_schedules_row_that_has_ended`](../../testbed/checks/bugs/tests/clocks/a_paused_gateway_follows_a_schedules_row_that_has_ended.py).

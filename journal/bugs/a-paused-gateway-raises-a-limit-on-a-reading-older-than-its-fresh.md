@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_paused_gateway_raises_a_limit_on_a_reading_older_than_its_fresh`](../../testbed/checks/bugs/tests/found_core/a_paused_gateway_raises_a_limit_on_a_reading_older_than_its_fresh.py).
+**Test.** The story [`a_paused_gateway_raises_a_limit_on_a_reading_older_than_its_fresh`](../../testbed/checks/bugs/tests/clocks/a_paused_gateway_raises_a_limit_on_a_reading_older_than_its_fresh.py).

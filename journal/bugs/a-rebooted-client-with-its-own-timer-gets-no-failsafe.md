@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_rebooted_client_with_its_own_timer_gets_no_failsafe`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_rebooted_client_with_its_own_timer_gets_no_failsafe`, in `testbed/checks/bugs/tests/equipment`.

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_report_from_during_a_restart_trips_no_latch`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_report_from_during_a_restart_trips_no_latch`, in `testbed/checks/bugs/tests/equipment`.

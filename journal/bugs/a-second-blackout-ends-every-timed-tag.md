@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_second_blackout_ends_every_timed_tag`](../../testbed/checks/bugs/tests/found_core/a_second_blackout_ends_every_timed_tag.py).
+**Test.** The story [`a_second_blackout_ends_every_timed_tag`](../../testbed/checks/bugs/tests/clocks/a_second_blackout_ends_every_timed_tag.py).

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_serial_answer_is_cut_short_by_a_checksum_in_its_data`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_serial_answer_is_cut_short_by_a_checksum_in_its_data`, in `testbed/checks/bugs/tests/equipment`.

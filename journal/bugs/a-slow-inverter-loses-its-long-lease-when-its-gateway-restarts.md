@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_slow_inverter_loses_its_long_lease_when_its_gateway_restarts`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_slow_inverter_loses_its_long_lease_when_its_gateway_restarts`, in `testbed/checks/bugs/tests/equipment`.

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_slow_inverter_that_obeys_is_listed_as_disobeying`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_slow_inverter_that_obeys_is_listed_as_disobeying`, in `testbed/checks/bugs/tests/equipment`.

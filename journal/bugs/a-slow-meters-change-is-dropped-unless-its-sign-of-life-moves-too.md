@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_slow_meters_change_is_dropped_unless_its_sign_of_life_moves_too`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_slow_meters_change_is_dropped_unless_its_sign_of_life_moves_too`, in `testbed/checks/bugs/tests/equipment`.

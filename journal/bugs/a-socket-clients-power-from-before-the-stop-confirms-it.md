@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_socket_clients_power_from_before_the_stop_confirms_it`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_socket_clients_power_from_before_the_stop_confirms_it`, in `testbed/checks/bugs/tests/equipment`.

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `a_stop_waits_out_the_retries_of_a_subscribers_last_outage`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `a_stop_waits_out_the_retries_of_a_subscribers_last_outage`, in `testbed/checks/bugs/tests/equipment`.

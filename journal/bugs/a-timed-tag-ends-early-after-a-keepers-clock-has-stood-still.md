@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_timed_tag_ends_early_after_a_keepers_clock_has_stood_still`](../../testbed/checks/bugs/tests/found_core/a_timed_tag_ends_early_after_a_keepers_clock_has_stood_still.py).
+**Test.** The story [`a_timed_tag_ends_early_after_a_keepers_clock_has_stood_still`](../../testbed/checks/bugs/tests/clocks/a_timed_tag_ends_early_after_a_keepers_clock_has_stood_still.py).

@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** The story [`a_timer_counts_through_a_pause_of_three_minutes`](../../testbed/checks/bugs/tests/found_core/a_timer_counts_through_a_pause_of_three_minutes.py).
+**Test.** The story [`a_timer_counts_through_a_pause_of_three_minutes`](../../testbed/checks/bugs/tests/clocks/a_timer_counts_through_a_pause_of_three_minutes.py).

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `an_echo_stands_in_for_a_dead_write_only_device`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `an_echo_stands_in_for_a_dead_write_only_device`, in `testbed/checks/bugs/tests/equipment`.

@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `an_inverter_that_restarts_with_its_gateway_is_left_at_full_power`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `an_inverter_that_restarts_with_its_gateway_is_left_at_full_power`, in `testbed/checks/bugs/tests/equipment`.

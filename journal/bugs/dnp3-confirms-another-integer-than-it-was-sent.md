@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `dnp3_confirms_another_integer_than_it_was_sent`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `dnp3_confirms_another_integer_than_it_was_sent`, in `testbed/checks/bugs/tests/equipment`.

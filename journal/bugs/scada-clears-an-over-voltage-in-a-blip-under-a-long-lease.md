@@ -8,4 +8,4 @@
 
 **Open.**
 
-**Test.** The story `scada_clears_an_over_voltage_in_a_blip_under_a_long_lease`, in `testbed/checks/bugs/tests/found_connectors`.
+**Test.** The story `scada_clears_an_over_voltage_in_a_blip_under_a_long_lease`, in `testbed/checks/bugs/tests/equipment`.

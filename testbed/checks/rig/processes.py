@@ -14,7 +14,8 @@ Process = subprocess.Popen[bytes]
 
 # What follows this has a network, mounts and processes of its own, which end with it. It needs root or user namespaces.
 ALONE = ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *["--map-root-user"] * (os.geteuid() != 0)]
-ALONE += ["sh", "-c", 'ip link set lo up && "$@"', "-"]
+# faketime names files in /dev/shm by process id, and each namespace uses the same ids.
+ALONE += ["sh", "-c", 'ip link set lo up && mount -t tmpfs tmpfs /dev/shm && "$@"', "-"]
 
 
 class Processes(contextlib.AbstractContextManager[Any]):
