@@ -216,7 +216,7 @@ impl Fleet {
         self.meters.extend(meters.iter().map(|meter| (meter.mrid, (device, mrid))));
         let served = self.devices.get_mut(&device).expect("it was found above");
         served.mirrors.push((point, meters));
-        readings.iter_mut().for_each(|it| it.declared_phases = mirror::declared_phases(&served.mirrors, it));
+        readings.iter_mut().for_each(|it| mirror::note_declarations(&served.mirrors, it));
         let owner = served.device.owner;
         self.client(owner).mirrors.insert_ord((Reverse(mrid), device));
         Ok(readings)

@@ -230,9 +230,20 @@ pub struct Reading {
     /// The start and the length of what it covers.
     pub start: Option<Time>,
     pub seconds: u32,
+    /// It gives only the time of its last update, which is then its `start`. An average covers the time before that.
+    pub has_no_period: bool,
     pub quality_flags: Option<u16>,
     /// Each [`ReadingKind::single_phase`] for which the device has declared a meter of this unit and role, as bits.
     pub declared_phases: u8,
+    /// The mRID of its usage point, and how many of the device's points have declared a meter like its own.
+    #[serde(skip)]
+    pub point: u128,
+    pub declared_points: usize,
+}
+
+impl Reading {
+    /// A bit of its role.
+    pub const WHOLE_SITE: u16 = 2;
 }
 
 /// The standard's codes, each 0 if the client left it out.

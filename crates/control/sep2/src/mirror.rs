@@ -38,6 +38,8 @@ pub(crate) struct Posted {
 struct Sample {
     value: i64,
     period: Option<(Time, u32)>,
+    /// Its meter's `lastUpdateTime`, if it is in no set.
+    updated: Option<Time>,
     /// How many come before it in its set, if the period is that of the whole set.
     place: Option<u32>,
     quality_flags: Option<u16>,
@@ -73,10 +75,13 @@ impl Point {
                     role_flags: self.role_flags.value as u16,
                     kind: meter.kind,
                     value: scaled(sample.value, meter.power)?,
-                    start: period.map(|(start, _)| start),
+                    start: period.map(|(start, _)| start).or(sample.updated),
                     seconds: period.map_or(0, |(_, seconds)| seconds),
+                    has_no_period: period.is_none(),
                     quality_flags: sample.quality_flags,
                     declared_phases: 0,
+                    point: self.mrid.value,
+                    declared_points: 0,
                 });
             }
         }
@@ -85,11 +90,19 @@ impl Point {
     }
 }
 
-/// Among all of one device's points.
-pub(crate) fn declared_phases(points: &[(Point, Vec<Meter>)], reading: &Reading) -> u8 {
-    let alike = points.iter().filter(|(point, _)| point.role_flags.value as u16 == reading.role_flags);
-    let kinds = alike.flat_map(|(_, meters)| meters).map(|meter| meter.kind);
-    kinds.filter(|kind| kind.unit == reading.kind.unit).fold(0, |all, kind| all | kind.single_phase().unwrap_or(0))
+/// Tells a reading what else has been declared, among all of its device's points.
+pub(crate) fn note_declarations(points: &[(Point, Vec<Meter>)], reading: &mut Reading) {
+    let (role, own) = (reading.role_flags, reading.kind);
+    let alike = points.iter().filter(|(point, _)| point.role_flags.value as u16 == role);
+    let kinds = alike.flat_map(|(_, meters)| meters).map(|meter| meter.kind).filter(|kind| kind.unit == own.unit);
+    reading.declared_phases = kinds.fold(0, |all, kind| all | kind.single_phase().unwrap_or(0));
+    // Clients name the same measurement in several ways, but for these.
+    let sort = |it: ReadingKind| (it.unit, it.single_phase(), it.flow == 19, it.qualifier == 8, it.qualifier == 9);
+    let has_its_like = |(point, meters): &&(Point, Vec<Meter>)| {
+        (point.role_flags.value as u16 ^ role) & Reading::WHOLE_SITE == 0
+            && meters.iter().any(|it| sort(it.kind) == sort(own))
+    };
+    reading.declared_points = points.iter().filter(has_its_like).count();
 }
 
 impl Posted {
@@ -118,8 +131,9 @@ impl Posted {
                 samples.extend(Sample::read(reading, Some(whole), place)?);
             }
         }
-        let updated = element.optional("lastUpdateTime", Element::value)?.map(|time| (time, 0));
-        samples.extend(element.optional("Reading", |reading| Sample::read(reading, updated, None))?.flatten());
+        let updated = element.optional("lastUpdateTime", Element::value)?;
+        let alone = element.optional("Reading", |reading| Sample::read(reading, None, None))?.flatten();
+        samples.extend(alone.map(|sample| Sample { updated, ..sample }));
         let mrid = element.required("mRID", |mrid| mrid.hex(16))?.value;
         Ok(Posted { mrid, declared: element.optional("ReadingType", |kind| reading_type(kind, mrid))?, samples })
     }
@@ -133,7 +147,7 @@ impl Sample {
         let (period, place) = (own.or(otherwise), place.filter(|_| own.is_none()));
         let quality_flags = reading.optional("qualityFlags", |flags| flags.hex(2))?.map(|flags| flags.value as u16);
         let value = reading.optional("value", |value| value.within(-INT48, INT48))?;
-        Ok(value.map(|value| Sample { value, period, place, quality_flags }))
+        Ok(value.map(|value| Sample { value, period, updated: None, place, quality_flags }))
     }
 
     /// Numbered readings follow each other through their set. Where the client has left one out, the rest seem older than they are.

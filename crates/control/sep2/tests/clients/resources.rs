@@ -126,6 +126,9 @@ fn readings_are_reported_with_their_kind_scale_and_time() {
         seconds: 300,
         quality_flags: Some(1),
         declared_phases: 0,
+        has_no_period: false,
+        point: 1,
+        declared_points: 1,
     };
     assert_eq!(Vec::from_iter(rig.reports.try_iter()), [(lfdi, Report::Readings(vec![volts]))]);
 

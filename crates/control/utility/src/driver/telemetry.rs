@@ -38,13 +38,13 @@ const VOLTS: u8 = 29;
 const HERTZ: u8 = 33;
 const WATTS: u8 = 38;
 const VARS: u8 = 63;
-const UNQUALIFIED_AVERAGE_OR_NORMAL: [u8; 3] = [0, 2, 12];
+const UNQUALIFIED_AVERAGE_OR_NORMAL: [u8; 3] = [0, AVERAGE, 12];
+const AVERAGE: u8 = 2;
 const MAXIMUM: u8 = 8;
 const REVERSE: u8 = 19;
 const ALL_PHASES: [u8; 3] = [0, 224, 225];
-/// A bit of a point's role, and one of a reading's quality.
-const WHOLE_SITE: u16 = 2;
-const QUESTIONABLE: u16 = 0x10;
+/// The bits of a reading's quality by which it is edited, estimated, interpolated, questionable or a forecast.
+const NOT_MEASURED: u16 = 0x02 | 0x04 | 0x08 | 0x10 | 0x40;
 
 pub struct Input {
     pub name: Arc<str>,
@@ -81,7 +81,10 @@ struct Measured {
     meter: Meter,
     value: f64,
     start: Time,
+    /// The `start` of the first reading of this meter.
+    first: Time,
     declared_phases: u8,
+    declared_points: usize,
     /// The other direction has a register of its own, which was posted for about the same time.
     is_paired: bool,
 }
@@ -94,6 +97,8 @@ struct Meter {
     phase: u8,
     is_reverse: bool,
     is_a_maximum: bool,
+    /// For the flows of a device's own inverters, which add up: the point that has it. Otherwise 0.
+    point: u128,
 }
 
 /// Power in the direction that an output limits, from `start` on. If it is not exact, the real flow is no higher.
@@ -111,23 +116,31 @@ impl Meter {
         let is_a_maximum = kind.qualifier == MAXIMUM;
         let is_of_use = [VOLTS, HERTZ, WATTS, VARS].contains(&kind.unit)
             && (is_a_maximum || UNQUALIFIED_AVERAGE_OR_NORMAL.contains(&kind.qualifier))
-            && reading.quality_flags.unwrap_or(0) & QUESTIONABLE == 0;
+            && reading.quality_flags.unwrap_or(0) & NOT_MEASURED == 0;
         let phase = if ALL_PHASES.contains(&kind.phase) { 0 } else { kind.single_phase()? };
-        let (is_of_the_site, is_reverse) = (reading.role_flags & WHOLE_SITE != 0, kind.flow == REVERSE);
-        is_of_use.then_some(Meter { unit: kind.unit, is_of_the_site, phase, is_reverse, is_a_maximum })
+        let (is_of_the_site, is_reverse) = (reading.role_flags & Reading::WHOLE_SITE != 0, kind.flow == REVERSE);
+        let point = if !is_of_the_site && [WATTS, VARS].contains(&kind.unit) { reading.point } else { 0 };
+        is_of_use.then_some(Meter { unit: kind.unit, is_of_the_site, phase, is_reverse, is_a_maximum, point })
     }
 
     fn is_beside(self, other: Meter) -> bool {
         (self.unit, self.is_of_the_site) == (other.unit, other.is_of_the_site)
+    }
+
+    /// Whether it measures the same of another inverter, or of the same one under another name.
+    fn is_twin_of(self, other: Meter) -> bool {
+        self.point != other.point && self == Meter { point: self.point, ..other }
     }
 }
 
 impl Telemetry {
     pub fn hear_readings(&mut self, readings: &[Reading], row: &Sep2Row, moment: Moment) {
         for (meter, reading) in readings.iter().filter_map(|reading| Some((Meter::of(reading)?, reading))) {
-            let Some(start) = self.believe(reading.start, row, moment) else { continue };
-            let (value, declared_phases) = (reading.value.to_f64(), reading.declared_phases);
-            let mut new = Measured { meter, value, start, declared_phases, is_paired: false };
+            let Some(start) = self.believe(period_of(reading, row), row, moment) else { continue };
+            let &Reading { value, declared_phases, declared_points, .. } = reading;
+            let first = self.measured.iter().find(|it| it.meter == meter).map_or(start, |it| it.first);
+            let value = value.to_f64();
+            let mut new = Measured { meter, value, start, first, declared_phases, declared_points, is_paired: false };
             for other in self.measured.iter_mut().filter(|it| it.meter.is_beside(meter)) {
                 // The device may since have declared more, or deleted a point.
                 other.declared_phases = declared_phases;
@@ -141,10 +154,11 @@ impl Telemetry {
                 Some(_) => {}
                 None => self.measured.push(new),
             }
+            self.forget_deleted_twins(meter, declared_points);
         }
         let is_missed = |it: &Measured| self.current(|meter| meter.is_beside(it.meter), row).is_empty();
         if self.measured.iter().any(is_missed) {
-            self.trouble = self.trouble.or(Some("it does not post every phase that it has declared"));
+            self.trouble = self.trouble.or(Some("it does not post every phase or inverter that it has declared"));
         }
         self.add_up_flows(row, moment);
         let [volts, hertz] = [VOLTS, HERTZ].map(|unit| self.current(|meter| meter.unit == unit, row));
@@ -154,6 +168,16 @@ impl Telemetry {
         if let Some(hertz) = hertz.iter().max_by_key(|it| it.start) {
             self.set("frequency", &[hertz.value], hertz.start, row, moment);
         }
+    }
+
+    /// Those that were posted longest ago are taken to be the ones that are declared no more.
+    fn forget_deleted_twins(&mut self, meter: Meter, declared: usize) {
+        let is_alike = |it: &Measured| it.meter == Meter { point: it.meter.point, ..meter };
+        self.measured.iter_mut().filter(|it| is_alike(it)).for_each(|it| it.declared_points = declared);
+        let mut twins = Vec::from_iter(self.measured.iter().copied().filter(|it| it.meter.is_twin_of(meter)));
+        twins.sort_by_key(|it| it.start);
+        twins.truncate((twins.len() + 1).saturating_sub(declared));
+        self.measured.retain(|it| twins.iter().all(|gone| gone.meter != it.meter));
     }
 
     fn add_up_flows(&mut self, row: &Sep2Row, moment: Moment) {
@@ -194,7 +218,7 @@ impl Telemetry {
         };
         let number =
             |name| if let Some(Field::Number(number)) = fields.get(name) { Some(number.to_f64()) } else { None };
-        let Some(start) = self.believe(number(time).map(|time| time as Time), row, moment) else { return };
+        let Some(start) = self.believe(number(time).map(|time| (time as Time, 0)), row, moment) else { return };
         if let Some(watts) = number("statWAvail") {
             self.reserve = Some((watts.max(0.0) / 1_000.0, start));
             self.add_up_flows(row, moment);
@@ -218,37 +242,61 @@ impl Telemetry {
 
     pub fn recall(&mut self, stored: Vec<Stored>, row: &Sep2Row, moment: Moment) {
         for Stored(input, start, values) in stored {
-            if let Some(start) = self.believe(Some(start), row, moment) {
+            if let Some(start) = self.believe(Some((start, 0)), row, moment) {
                 self.set(&input, &values, start, row, moment);
             }
         }
     }
 
     /// Nothing is ever dated by its arrival, since a client may have kept it through an outage.
-    fn believe(&mut self, start: Option<Time>, row: &Sep2Row, moment: Moment) -> Option<Time> {
-        self.trouble = match start {
+    fn believe(&mut self, period: Option<(Time, u32)>, row: &Sep2Row, moment: Moment) -> Option<Time> {
+        let latest = moment.time() + i64::from(row.clock_error_s) + 1;
+        self.trouble = match period {
             None => Some("its readings do not say when they were taken"),
-            Some(start) if start > moment.time() + i64::from(row.clock_error_s) + 1 => {
+            Some((start, _)) if start > latest => {
                 Some("its readings are from the future, so its clock is out by more than its `clock_error_s`")
+            }
+            Some((start, seconds)) if start + i64::from(seconds) > latest => {
+                Some("its readings are of periods that have yet to end")
             }
             Some(_) => None,
         };
-        start.filter(|_| self.trouble.is_none()).map(|start| start.max(0))
+        period.filter(|_| self.trouble.is_none()).map(|(start, _)| start.max(0))
     }
 
-    /// The meters that are still posted. Maxima are used only by a device that gives nothing else, and phases only when none is missing.
+    /// The meters that are still posted. Maxima are used only by a device that gives nothing else, and phases and inverters only when none is missing.
     fn current(&self, is_wanted: impl Fn(Meter) -> bool, row: &Sep2Row) -> Vec<Measured> {
         let mut all = Vec::from_iter(self.measured.iter().copied().filter(|it| is_wanted(it.meter)));
         let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
-        all.retain(|it| it.start >= oldest);
+        let silent = Vec::from_iter(all.iter().copied().filter(|it| it.start < oldest && !self.is_renamed(it, row)));
+        all.retain(|it| it.start >= oldest && !self.is_renamed(it, row));
         let has_others = all.iter().any(|it| !it.meter.is_a_maximum);
         all.retain(|it| !(has_others && it.meter.is_a_maximum));
+        let is_missed = |gone: &Measured| {
+            all.iter().any(|it| it.meter.is_twin_of(gone.meter))
+                && all.iter().all(|it| it.meter.point != gone.meter.point)
+        };
+        if silent.iter().any(is_missed) || all.iter().any(|it| self.lacks_a_twin(it) && it.first >= oldest) {
+            return Vec::new();
+        }
         let is_whole = |it: &&Measured| {
             let beside = all.iter().filter(|other| other.meter.is_beside(it.meter));
             let missing = beside.fold(it.declared_phases, |missing, other| missing & !other.meter.phase);
             missing == 0 || it.meter.phase == 0 || it.meter.unit == HERTZ
         };
         all.iter().filter(is_whole).copied().collect()
+    }
+
+    /// A client that restarts may declare its points anew. So one that has not been posted since a twin began is that twin.
+    fn is_renamed(&self, old: &Measured, row: &Sep2Row) -> bool {
+        let of_its_point = self.measured.iter().filter(|it| it.meter.point == old.meter.point);
+        let silent_from = of_its_point.map(|it| it.start).fold(old.start, Time::max) + i64::from(row.post_s / 2);
+        self.measured.iter().any(|new| new.meter.is_twin_of(old.meter) && new.first > silent_from)
+    }
+
+    /// Whether one has been declared, and never posted.
+    fn lacks_a_twin(&self, of: &Measured) -> bool {
+        1 + self.measured.iter().filter(|it| it.meter.is_twin_of(of.meter)).count() < of.declared_points
     }
 
     /// A repeat, or an older one, changes nothing.
@@ -266,47 +314,88 @@ impl Telemetry {
         }
     }
 
-    fn sample(&self, input: &str) -> Option<(Number, Time)> {
-        self.samples.iter().find(|it| *it.input.name == *input).map(|it| (it.values[0], it.start))
-    }
-
     pub fn rated_kw(&self) -> Option<Number> {
-        self.sample(RATING).map(|(kw, _)| kw)
+        self.samples.iter().find(|it| *it.input.name == *RATING).map(|it| it.values[0])
     }
 
     pub fn has_volts(&self) -> bool {
         self.measured.iter().any(|it| it.meter.unit == VOLTS)
     }
 
+    /// `None` unless the whole device has been measured.
     pub fn flow_under(&self, output: Output, row: &Sep2Row) -> Option<Flow> {
-        let flow = |input, signed: fn(Number) -> Number, is_exact| {
-            self.sample(input).map(|(kw, start)| Flow { kw: signed(kw), start, is_exact })
-        };
+        let (site, own) = (|way| self.flow(true, Some(way), row), |way| self.flow(false, way, row));
+        let at_most = |flow: Option<Flow>| flow.map(|flow| Flow { is_exact: false, ..flow });
+        let outwards = row.is_forward_out.map(|is_out| if is_out { Way::Forward } else { Way::Reverse });
         match output {
-            Output::GenerationLimit => flow(POWER, |kw| kw, true),
+            Output::GenerationLimit => own(outwards),
             // It cannot export more than it generates.
-            Output::ExportLimit => flow(SITE, |kw| kw, true).or_else(|| flow(POWER, |kw| kw, false)),
-            Output::ImportLimit => flow(SITE, Number::negated, true),
-            Output::LoadLimit if row.is_forward_out.is_some() => flow(POWER, Number::negated, true),
-            Output::LoadLimit => flow(POWER, Number::abs, false),
-            Output::Energize | Output::Connect => flow(POWER, Number::abs, true),
+            Output::ExportLimit => site(Way::Reverse).or_else(|| at_most(own(outwards))),
+            Output::ImportLimit => site(Way::Forward),
+            Output::LoadLimit if outwards.is_some() => own(outwards.map(Way::opposite)),
+            Output::LoadLimit => at_most(own(None)),
+            Output::Energize | Output::Connect => own(None),
         }
     }
+
+    /// With no `way`, it is either.
+    fn flow(&self, is_of_the_site: bool, way: Option<Way>, row: &Sep2Row) -> Option<Flow> {
+        let is_wanted = |it: Meter| (it.unit, it.is_of_the_site) == (WATTS, is_of_the_site);
+        let mut meters = self.current(is_wanted, row);
+        // It may yet prove to be a second inverter.
+        let oldest = newest(&meters)? - i64::from(row.post_s) * 3 / 2;
+        let was_just_renamed = |it: &Measured| is_wanted(it.meter) && it.start >= oldest && self.is_renamed(it, row);
+        if self.measured.iter().any(was_just_renamed) || meters.iter().any(|it| self.lacks_a_twin(it)) {
+            return None;
+        }
+        // A maximum bounds only what flows the way of its register. A device that only generates has nothing but reverse flow.
+        let bounded = way.or(Some(Way::Reverse).filter(|_| row.is_forward_out.is_none()));
+        let is_no_bound = |it: &mut Measured| {
+            it.meter.is_a_maximum && bounded != Some(if it.meter.is_reverse { Way::Reverse } else { Way::Forward })
+        };
+        for Measured { meter: of, .. } in Vec::from_iter(meters.extract_if(.., is_no_bound)) {
+            meters.iter().find(|it| (it.meter.point, it.meter.phase) == (of.point, of.phase))?;
+        }
+        let (forward, start) = total(&meters)?;
+        let watts = way.map_or(forward.abs(), |way| if way == Way::Forward { forward } else { -forward });
+        Some(Flow { kw: Number::from_f64(watts / 1_000.0), start, is_exact: true })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Forward,
+    Reverse,
+}
+
+impl Way {
+    fn opposite(self) -> Way {
+        if self == Way::Forward { Way::Reverse } else { Way::Forward }
+    }
+}
+
+/// Its start and its length. An average or a maximum that gives no period is of the time since the post before.
+fn period_of(reading: &Reading, row: &Sep2Row) -> Option<(Time, u32)> {
+    Some(match reading.has_no_period && [AVERAGE, MAXIMUM].contains(&reading.kind.qualifier) {
+        true => (reading.start?.saturating_sub(row.post_s.into()), row.post_s),
+        false => (reading.start?, reading.seconds),
+    })
 }
 
 fn newest(measured: &[Measured]) -> Option<Time> {
     measured.iter().map(|it| it.start).max()
 }
 
-/// Forward less reverse, of all phases together or else of each, and the oldest start among those.
+/// Forward less reverse, of all phases together or else of each, at every point, and the oldest start among those.
 fn total(measured: &[Measured]) -> Option<(f64, Time)> {
-    let has_a_total = measured.iter().any(|it| it.meter.phase == 0);
+    let has_a_total = |of: Meter| measured.iter().any(|it| it.meter.phase == 0 && it.meter.point == of.point);
     // A client may post only the direction in which power is flowing.
     let replaces = |new: &Measured, old: &Measured| {
-        new.meter.phase == old.meter.phase && new.start > old.start && new.value != 0.0
+        let is_its_own = new.meter.point == old.meter.point || old.declared_points.max(new.declared_points) <= 1;
+        is_its_own && new.meter.phase == old.meter.phase && new.start > old.start && new.value != 0.0
     };
     let is_replaced = |it: &Measured| !it.is_paired && measured.iter().any(|other| replaces(other, it));
-    let parts = measured.iter().filter(|it| (it.meter.phase == 0) == has_a_total && !is_replaced(it));
+    let parts = measured.iter().filter(|it| (it.meter.phase == 0) == has_a_total(it.meter) && !is_replaced(it));
     let forward = parts.clone().map(|it| if it.meter.is_reverse { -it.value } else { it.value }).sum();
     Some((forward, parts.map(|it| it.start).min()?))
 }

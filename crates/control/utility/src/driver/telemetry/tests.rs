@@ -20,7 +20,18 @@ fn row(forward: &str) -> Sep2Row {
 fn reading(role_flags: u16, (unit, phase, flow): (u8, u8, u8), value: i64, age_s: i64) -> Reading {
     let kind = ReadingKind { unit, qualifier: 2, phase, flow, accumulation: 0 };
     let value = Number::from_integer(value).unwrap();
-    Reading { role_flags, kind, value, start: Some(NOW - age_s), seconds: 300, quality_flags: None, declared_phases: 0 }
+    Reading {
+        role_flags,
+        kind,
+        value,
+        start: Some(NOW - age_s),
+        seconds: age_s.min(300) as u32,
+        has_no_period: false,
+        quality_flags: None,
+        declared_phases: 0,
+        point: 1,
+        declared_points: 1,
+    }
 }
 
 /// Each is posted by itself.
@@ -47,10 +58,10 @@ fn a_sample_is_as_old_as_the_start_of_its_period_and_its_clocks_error_and_no_rep
 }
 
 #[test]
-fn a_reading_that_is_undated_questionable_or_from_the_future_is_none() {
+fn a_reading_that_is_undated_not_measured_or_from_the_future_is_none() {
     let sound = reading(METER, (VOLTS, 0, 0), 210, 0);
-    let changes = [(None, 1), (Some(NOW + 7), 1), (Some(Time::MAX), 1), (Some(NOW), QUESTIONABLE)];
-    for (start, flags) in changes {
+    let not_measured = [0x02, 0x04, 0x08, 0x10, 0x40].map(|flags| (Some(NOW), flags));
+    for (start, flags) in [(None, 1), (Some(NOW + 7), 1), (Some(Time::MAX), 1)].into_iter().chain(not_measured) {
         assert_eq!(sample(&hear("", &[Reading { start, quality_flags: Some(flags), ..sound }]), VOLTAGE), None);
     }
     let ancient = hear("", &[Reading { start: Some(Time::MIN), ..sound }]);
@@ -142,4 +153,50 @@ fn a_register_for_one_direction_says_nothing_of_the_other() {
         [3.5, 3.0].map(|kw| Some((vec![kw], 306)))
     );
     assert_eq!(sample(&hear("", &[posts[0], of(FORWARD, 0, 0)]), SITE), Some((vec![4.0], 306)));
+}
+
+/// In kW, with the age of its start.
+fn flow(forward: &str, posts: &[Reading], output: Output) -> Option<(f64, i64)> {
+    hear(forward, posts).flow_under(output, &row(forward)).map(|it| (it.kw.to_f64(), NOW - it.start))
+}
+
+#[test]
+fn an_average_is_never_dated_later_than_the_time_that_it_covers() {
+    let average = reading(INVERTER, (WATTS, 0, REVERSE), 0, 0);
+    assert_eq!(flow("", &[Reading { seconds: 300, ..average }], Output::GenerationLimit), None);
+    assert_eq!(flow("", &[Reading { has_no_period: true, ..average }], Output::GenerationLimit), Some((0.0, 300)));
+}
+
+#[test]
+fn a_maximum_bounds_only_the_flow_in_its_own_direction() {
+    let [imports, exports] = [(FORWARD, 900), (REVERSE, 500)].map(|(flow, watts)| {
+        let average = reading(METER, (WATTS, 0, flow), watts, 300);
+        Reading { kind: ReadingKind { qualifier: MAXIMUM, ..average.kind }, ..average }
+    });
+    assert_eq!(flow("", &[imports], Output::ExportLimit), None);
+    assert_eq!(flow("", &[imports], Output::ImportLimit), Some((0.9, 300)));
+    assert_eq!(flow("", &[imports, exports], Output::ExportLimit), Some((0.5, 300)));
+}
+
+fn of_point(point: u128, declared_points: usize, watts: i64, age_s: i64) -> Reading {
+    Reading { point, declared_points, ..reading(INVERTER, (WATTS, 0, REVERSE), watts, age_s) }
+}
+
+#[test]
+fn two_inverters_add_up_and_neither_speaks_for_the_other() {
+    let posts = [(1, 0, 1_200), (2, 4_000, 1_200), (1, 0, 900), (1, 0, 600)];
+    let posts = posts.map(|(point, watts, age_s)| of_point(point, 2, watts, age_s));
+    let flows = [1, 2, 3, 4].map(|count| flow("", &posts[..count], Output::GenerationLimit));
+    assert_eq!(flows, [None, Some((4.0, 1_200)), Some((4.0, 1_200)), None]);
+    let telemetry = hear("", &posts);
+    assert_eq!((sample(&telemetry, POWER), telemetry.trouble.is_some()), (Some((vec![4.0], 1_205)), true));
+}
+
+#[test]
+fn a_point_that_is_declared_anew_is_not_a_second_inverter() {
+    let posts = [of_point(1, 1, 4_000, 900), of_point(2, 2, 3_000, 600), of_point(2, 2, 0, 300)];
+    assert_eq!(sample(&hear("", &posts[..2]), POWER), Some((vec![3.0], 605)));
+    assert_eq!([2, 3].map(|count| flow("", &posts[..count], Output::GenerationLimit)), [None, Some((0.0, 300))]);
+    let after_a_delete = [posts[0], of_point(2, 1, 3_000, 900)];
+    assert_eq!(flow("", &after_a_delete, Output::GenerationLimit), Some((3.0, 900)));
 }
