@@ -31,6 +31,15 @@ pub struct Evidence {
     pub value: Number,
     /// Another value that the device gives a sign of having, such as its power if that is above its limit.
     pub rival: Option<Number>,
+    pub taken: Option<Taken>,
+}
+
+/// The last write of which a device has given all the sign that it can, with nothing older still on its way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Taken {
+    pub version: u64,
+    /// That of the write, if the device has it as nearly as it can. Otherwise what it has instead.
+    pub value: Number,
 }
 
 impl Standing {
@@ -53,8 +62,15 @@ impl Standing {
 }
 
 impl Evidence {
-    pub fn seen(value: Number) -> Evidence {
-        Evidence { at_best: Standing::Seen, value, rival: None }
+    /// Of equipment that has this write.
+    pub fn seen(version: u64, value: Number) -> Evidence {
+        Evidence { at_best: Standing::Seen, value, rival: None, taken: Some(Taken { version, value }) }
+    }
+
+    /// What it shows of the writes from this version on.
+    pub fn since(self, version: u64) -> Evidence {
+        let taken = self.taken.filter(|taken| taken.version >= version);
+        taken.map_or(Evidence::default(), |taken| Evidence { value: taken.value, ..self })
     }
 
     pub fn standing(self, allowed: Allowed) -> Standing {

@@ -272,9 +272,9 @@ impl Ledger {
         if self.outputs.borrow().get(name).is_some_and(is_over) {
             self.set_status(name, Status::Written);
             self.update(name, |entry| entry.is_resting = true);
-            let outputs = &mut *self.outputs.borrow_mut();
-            if outputs[name].is_last {
-                outputs.remove(name);
+            if self.outputs.borrow()[name].is_last {
+                self.tell_of_the_last(name);
+                self.forget_output(name);
             }
         }
     }

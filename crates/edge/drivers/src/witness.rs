@@ -61,6 +61,15 @@ impl Witness {
         self.excess = spell.filter(|&(_, highest)| self.power_above(highest, now).is_some());
     }
 
+    /// As far as that is known.
+    pub fn size(&self) -> Option<Number> {
+        Some(self.size).filter(|&size| size > Number::ZERO)
+    }
+
+    pub fn has_a_power(&self) -> bool {
+        self.power.is_some()
+    }
+
     pub fn forget_power(&mut self) {
         (self.power, self.excess) = (None, None);
     }
@@ -100,7 +109,7 @@ impl Witness {
             (Sight::Holds(value), at) if at >= arrived => (Standing::Seen, value),
             _ => return Evidence::default(),
         };
-        Evidence { at_best, value, rival: self.power_above(value, now) }
+        Evidence { at_best, value, rival: self.power_above(value, now), taken: None }
     }
 }
 

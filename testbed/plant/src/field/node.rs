@@ -410,9 +410,9 @@ impl FieldGateway {
     /// The equipment takes the last write in this very turn.
     pub fn report_arrival(&mut self, device: &DeviceName, output: &str) {
         let Some(Process { gateway, .. }) = self.running() else { return };
-        let value = gateway.in_force().find(|it| it.device == *device && *it.output == *output).map(|it| it.value);
-        if let Some(value) = value {
-            gateway.handle_evidence(device, output, Evidence::seen(value));
+        let write = gateway.in_force().find(|it| it.device == *device && *it.output == *output);
+        if let Some(evidence) = write.map(|it| Evidence::seen(it.version, it.value)) {
+            gateway.handle_evidence(device, output, evidence);
         }
     }
 

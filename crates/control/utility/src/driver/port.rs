@@ -1,5 +1,6 @@
 //! One output of one device: what it has been written, and what the device has shown of that.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use poletop_gateway::{Gateway, Instant, Source, Write};
 use poletop_language::Sep2Row;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
-use poletop_plan::evidence::{Evidence, Standing};
+use poletop_plan::evidence::{Evidence, Standing, Taken};
 use poletop_plan::overrides::Allowed;
 use poletop_plan::vocabulary::{EXPORT_LIMIT, LIMIT};
 use poletop_sep2::{Lease, Output, Setpoint, Time, Values};
@@ -26,6 +27,9 @@ const OUTPUTS: [(&str, Output); 6] = [
 ];
 const UNKNOWN_OUTPUT: &str = "IEEE 2030.5 has only limit, export_limit, import_limit, load_limit, energize and connect";
 const OUT_OF_RANGE: &str = "a limit below 0 is sent as 0, and a switch above 0 as 1";
+const LACKED: &str = "its DERCapability or DERSettings says that it does not have this control";
+/// Of the writes that a device has started, and posted no reading since.
+const MOST_UNMEASURED: usize = 16;
 
 /// The statuses of a response.
 const STARTED: u8 = 2;
@@ -41,6 +45,8 @@ pub struct Port {
     allowed: Allowed,
     bounded: Time,
     response: Option<Response>,
+    /// The writes that it has said it has started, and when, from the last that a reading has followed.
+    started: VecDeque<(Taken, Time)>,
     witness: Witness,
     /// The last flow that it bounds.
     measured: Option<Flow>,
@@ -102,6 +108,7 @@ impl Port {
             allowed: Allowed::ANYTHING,
             bounded: 0,
             response: None,
+            started: VecDeque::new(),
             witness: Witness::default(),
             measured: None,
             told: Condition::Written,
@@ -126,6 +133,10 @@ impl Port {
         }
         if let Some((output, Response::Started { value, is_current, .. })) = self.output.zip(self.response.as_mut()) {
             *is_current &= *value == encode(output, write.value);
+            // Its control stays as it is.
+            if let Some((taken, _)) = self.started.back_mut().filter(|_| *is_current) {
+                *taken = Taken { version: write.version, value: write.value };
+            }
         }
         let since = self.write.as_ref().filter(|(last, _)| last.value == write.value).map_or(now, |(_, since)| *since);
         self.write = Some((write, since));
@@ -148,6 +159,7 @@ impl Port {
 
     pub fn forget_the_device(&mut self) {
         (self.response, self.witness, self.measured) = (None, Witness::default(), None);
+        self.started.clear();
     }
 
     fn failsafe(&self) -> Option<Number> {
@@ -162,11 +174,14 @@ impl Port {
     }
 
     /// A client does not respond to its default control, so under an override even a fail-safe is sent as a control.
+    fn is_a_control(&self, write: &Write) -> bool {
+        write.source == Source::Rule || self.allowed != Allowed::ANYTHING
+    }
+
     pub fn setpoint(&self, moment: Moment) -> Option<(Output, Setpoint)> {
         let (output, failsafe) = self.default_within([])?;
         let write = self.write.as_ref().map(|(write, _)| write);
-        let is_a_control = |write: &&Write| write.source == Source::Rule || self.allowed != Allowed::ANYTHING;
-        let lease = write.filter(is_a_control).and_then(|write| {
+        let lease = write.filter(|write| self.is_a_control(write)).and_then(|write| {
             let expires = write.expires().filter(|&end| moment.instant < end && write.source != Source::Lapse)?;
             Some(Lease { value: encode(output, write.value), expires: moment.time_of(expires) })
         });
@@ -185,7 +200,13 @@ impl Port {
                 _ => now,
             };
             let is_current = self.write.as_ref().is_some_and(|(write, _)| encode(output, write.value) == value);
+            let repeats =
+                matches!(self.response, Some(Response::Started { value: last, is_current: true, .. }) if last == value);
             self.response = Some(Response::Started { value, since, is_current });
+            if let Some((write, _)) = self.write.as_ref().filter(|_| is_current && !repeats) {
+                self.started.truncate(MOST_UNMEASURED - 1);
+                self.started.push_back((Taken { version: write.version, value: write.value }, now));
+            }
         }
     }
 
@@ -228,15 +249,27 @@ impl Port {
         let limit = known.and_then(|value| self.most_kw(value)).filter(|_| flow.is_exact);
         self.witness.note_power(flow.kw, telemetry.rated_kw(), limit, flow.when());
         self.measured = Some(flow);
+        let followed = self.started.iter().take_while(|(_, at)| *at <= flow.start).count();
+        self.started.drain(..followed.saturating_sub(1));
     }
 
     /// A stop is *sent* until the device has polled and responded, and is *seen* only in a reading that began after that.
     fn judge(&self, contact: Contact) -> Evidence {
-        let (Some((write, _)), Contact::Polled(polled), Some(output)) = (&self.write, contact, self.output) else {
+        let (Some((write, written)), Contact::Polled(polled), Some(output)) = (&self.write, contact, self.output)
+        else {
             return Evidence::default();
         };
-        let only = |at_best, value| Evidence { at_best, value, rival: None };
+        let taken = match self.measured {
+            // It does not respond to its default control.
+            _ if !self.is_a_control(write) => {
+                (polled > Some(*written)).then_some(Taken { version: write.version, value: write.value })
+            }
+            Some(flow) => self.started.front().filter(|(_, at)| *at <= flow.start).map(|&(taken, _)| taken),
+            None => self.started.back().map(|&(taken, _)| taken),
+        };
+        let only = |at_best, value| Evidence { at_best, value, rival: None, taken };
         let (value, since) = match self.response {
+            _ if !self.is_a_control(write) => return only(Standing::Sent, write.value),
             Some(Response::Refused) => return only(Standing::Contradicted, write.value),
             Some(Response::Started { value, since, .. }) if self.allows(value) && polled >= Some(self.bounded) => {
                 (self.meaning(value).unwrap_or(write.value), since.max(self.bounded))
@@ -250,15 +283,17 @@ impl Port {
             Some(kw) if !flow.is_exact && !self.allowed.includes(kw) => only(Standing::Acknowledged, value),
             rival => Evidence {
                 rival: rival.map(|kw| if is_a_switch(output) { Number::ONE } else { kw }),
-                ..Evidence::seen(value)
+                ..only(Standing::Seen, value)
             },
         }
     }
 
-    pub fn report(&mut self, device: &DeviceName, contact: Contact, gateway: &mut Gateway) {
+    pub fn report(&mut self, device: &DeviceName, contact: Contact, telemetry: &Telemetry, gateway: &mut Gateway) {
         let condition = match (contact, self.response) {
             _ if self.output.is_none() => Condition::Unsupported(UNKNOWN_OUTPUT),
             (Contact::Lost(why), _) => Condition::Unreachable(why),
+            // One control carries every output, so a response says nothing of one that the device does not have.
+            _ if self.output.is_some_and(|output| telemetry.lacks(output)) => Condition::Unsupported(LACKED),
             _ if self.is_out_of_range() => Condition::Unsupported(OUT_OF_RANGE),
             (_, Some(Response::Refused)) => Condition::Unsupported("it has rejected its control, or opted out"),
             _ if self.measured.is_some_and(|flow| self.witness.has_long_exceeded(flow.when())) => Condition::Exceeded,

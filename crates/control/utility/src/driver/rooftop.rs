@@ -170,7 +170,7 @@ impl Rooftop {
                 }
             }
         };
-        self.ports.iter_mut().for_each(|port| port.report(&self.name, contact, gateway));
+        self.ports.iter_mut().for_each(|port| port.report(&self.name, contact, &self.telemetry, gateway));
 
         let lacks_volts =
             self.listed.as_ref().is_some_and(|it| it.row.nominal_v.is_none()) && self.telemetry.has_volts();

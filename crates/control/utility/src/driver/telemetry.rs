@@ -59,6 +59,8 @@ pub struct Telemetry {
     reserve: Option<(f64, Time)>,
     /// The newest of each input.
     pub samples: Vec<Sample>,
+    /// The controls that its capability leaves out, and those that its settings do.
+    lacked: [Vec<Output>; 2],
     /// Why its last post was not believed.
     pub trouble: Option<&'static str>,
 }
@@ -202,6 +204,11 @@ impl Telemetry {
     }
 
     pub fn hear_form(&mut self, kind: FormKind, fields: &Fields, row: &Sep2Row, moment: Moment) {
+        match kind {
+            FormKind::Capability => self.lacked[0] = left_out(fields, ["modesSupported", "doeModesSupported"]),
+            FormKind::Settings => self.lacked[1] = left_out(fields, ["modesEnabled", "doeModesEnabled"]),
+            _ => {}
+        }
         type Column = (&'static str, &'static str, fn(f64) -> f64);
         let (time, columns): (_, &[Column]) = match kind {
             FormKind::Settings => ("updatedTime", &[("setMaxW", RATING, |watts| watts / 1_000.0)]),
@@ -318,6 +325,10 @@ impl Telemetry {
         self.samples.iter().find(|it| *it.input.name == *RATING).map(|it| it.values[0])
     }
 
+    pub fn lacks(&self, output: Output) -> bool {
+        self.lacked.iter().any(|lacked| lacked.contains(&output))
+    }
+
     pub fn has_volts(&self) -> bool {
         self.measured.iter().any(|it| it.meter.unit == VOLTS)
     }
@@ -372,6 +383,21 @@ impl Way {
     fn opposite(self) -> Way {
         if self == Way::Forward { Way::Reverse } else { Way::Forward }
     }
+}
+
+/// By the standard's own field of modes, and by that of CSIP-AUS. A field that is not there says nothing.
+fn left_out(fields: &Fields, [usual, envelopes]: [&str; 2]) -> Vec<Output> {
+    let bits = [
+        (Output::ExportLimit, envelopes, 0),
+        (Output::ImportLimit, envelopes, 1),
+        (Output::GenerationLimit, envelopes, 2),
+        (Output::LoadLimit, envelopes, 3),
+        (Output::Connect, usual, 2),
+        (Output::Energize, usual, 3),
+    ];
+    let is_clear =
+        |field, bit: u8| matches!(fields.get(field), Some(Field::Number(it)) if (it.to_f64() as u32 >> bit) & 1 == 0);
+    bits.into_iter().filter(|&(_, field, bit)| is_clear(field, bit)).map(|(output, ..)| output).collect()
 }
 
 /// Its start and its length. An average or a maximum that gives no period is of the time since the post before.

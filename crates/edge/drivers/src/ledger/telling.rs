@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::DeviceName;
-use poletop_plan::evidence::{Evidence, Standing};
+use poletop_plan::evidence::{Evidence, Standing, Taken};
 use poletop_plan::overrides::Allowed;
 use poletop_plan::vocabulary::{BOUNDS_OF_POWER, DISCHARGE, LIMIT};
 use poletop_plan::write::OwnTimer;
@@ -21,6 +21,9 @@ pub struct Findings {
     pub status: Option<Status>,
     told: Option<Status>,
     witness: Witness,
+    /// Of a meter that is not its driver's, with when that last measured. It goes by those times, since it may be slow.
+    meter: Option<Box<(Witness, Duration)>>,
+    taken: Option<Taken>,
     watch: Option<Watch>,
 }
 
@@ -33,9 +36,10 @@ struct Watch {
 
 impl Entry {
     fn take_new_status(&mut self) -> Option<Status> {
-        let Findings { status, told, witness, .. } = &mut self.findings;
+        let Findings { status, told, witness, meter, .. } = &mut self.findings;
+        let is_metered_above = || meter.as_deref().is_some_and(|(meter, at)| meter.has_long_exceeded(*at));
         let status = match status.clone()? {
-            Status::Written if witness.has_long_exceeded(now()) => Status::Exceeded,
+            Status::Written if witness.has_long_exceeded(now()) || is_metered_above() => Status::Exceeded,
             status => status,
         };
         (told.replace(status.clone()).as_ref() != Some(&status)).then_some(status)
@@ -48,7 +52,7 @@ impl Entry {
     }
 
     fn take_new_evidence(&mut self, output: &str) -> Option<Evidence> {
-        let Findings { status, witness, watch, .. } = &mut self.findings;
+        let Findings { status, witness, meter, taken, watch, .. } = &mut self.findings;
         let Watch { arrival, told } = watch.as_mut()?;
         if let Some(arrived) = self.arrived {
             *arrival = Some((arrival.map_or(arrived, |(first, _)| first), self.write.value));
@@ -57,8 +61,11 @@ impl Entry {
             (Some((since, sent)), _) => {
                 let evidence = witness.evidence(sent, since, now());
                 let is_judged = output == DISCHARGE && evidence.at_best != Standing::Unknown;
-                let shortfall = witness.power_below(evidence.value, now()).filter(|_| is_judged);
-                Evidence { rival: evidence.rival.or(shortfall), ..evidence }
+                let shortfall = |by: &Witness| by.power_below(evidence.value, now()).filter(|_| is_judged);
+                // What a meter read before the write says nothing against a later power of the device's own.
+                let meter = meter.as_deref().filter(|(_, at)| *at >= since || !witness.has_a_power());
+                let metered = meter.and_then(|(it, _)| it.power_above(evidence.value, now()).or(shortfall(it)));
+                Evidence { rival: evidence.rival.or(shortfall(witness)).or(metered), taken: *taken, ..evidence }
             }
             (None, Some(Status::Unsupported(_))) => Evidence { at_best: Standing::Contradicted, ..Evidence::default() },
             (None, _) => Evidence::default(),
@@ -85,7 +92,7 @@ impl Ledger {
     pub fn set_status(&self, name: &OutputName, status: Status) {
         self.learn(name, |Entry { findings, .. }| {
             if matches!(status, Status::Unreachable(_)) {
-                findings.witness.sight = (Sight::Missed, now());
+                (findings.witness.sight, findings.taken) = ((Sight::Missed, now()), None);
             }
             findings.status = Some(status);
         });
@@ -96,9 +103,55 @@ impl Ledger {
         self.learn(name, |entry| entry.findings.witness.sight = (sight, at));
     }
 
+    /// Nothing is told until the sight that shows it has been noted. A logger that has lost its inverter takes any write.
+    pub fn note_taken(&self, name: &OutputName, taken: Taken) {
+        self.update(name, |Entry { findings, arrived, .. }| {
+            if findings.witness.alive.is_none_or(|alive| arrived.is_some_and(|arrived| arrived <= alive)) {
+                findings.taken = Some(taken);
+            }
+        });
+    }
+
+    /// The output's last write is about to be forgotten, so nothing more will be seen of it.
+    pub(super) fn tell_of_the_last(&self, name: &OutputName) {
+        self.learn(name, |Entry { findings, write, .. }| {
+            if findings.taken.is_none_or(|taken| (taken.version, taken.value) != (write.version, write.value)) {
+                findings.witness.sight = (Sight::Mute, now());
+                findings.taken = Some(Taken { version: write.version, value: write.value });
+            }
+            findings.witness.forget_power();
+            findings.meter = None;
+        });
+    }
+
     /// This power may show that its device does not obey an output that bounds it. Nothing is told yet, since the new
     /// power must not be judged with an old sight.
     pub fn note_power(&self, device: &DeviceName, kw: Number, rated_kw: Option<Number>) {
+        self.for_each_bound_of_power(device, |findings, bound| match bound {
+            Some(limit) => findings.witness.note_power(kw, rated_kw, limit, now()),
+            None => findings.witness.forget_power(),
+        });
+    }
+
+    /// The same from a meter that is not its driver's, which may have none to give.
+    pub fn note_metered_power(&self, device: &DeviceName, kw: Option<Number>, taken: Duration) {
+        if self.outputs_of(device).is_empty() {
+            return;
+        }
+        self.for_each_bound_of_power(device, |Findings { witness, meter, .. }, bound| match kw.zip(bound) {
+            _ if meter.as_deref().is_some_and(|(_, last)| taken < *last) => {}
+            Some((kw, limit)) => {
+                let (meter, last) = &mut **meter.get_or_insert_default();
+                meter.note_power(kw, witness.size(), limit, taken);
+                *last = taken;
+            }
+            None => *meter = None,
+        });
+        BOUNDS_OF_POWER.into_iter().for_each(|output| self.tell(&(device.clone(), output.into())));
+    }
+
+    /// With the most that it now allows, if anything, or else `None` if it has no say in this device's power.
+    fn for_each_bound_of_power(&self, device: &DeviceName, note: impl Fn(&mut Findings, Option<Option<Number>>)) {
         let (mut outputs, mut unwritten) = (self.outputs.borrow_mut(), self.unwritten.borrow_mut());
         let has_a_limit = outputs.contains_key(&(device.clone(), LIMIT.into()));
         for output in BOUNDS_OF_POWER {
@@ -110,11 +163,11 @@ impl Ledger {
                 None => (unwritten.entry(name).or_default(), None),
             };
             match output {
-                LIMIT => findings.witness.note_power(kw, rated_kw, value, now()),
+                LIMIT => note(findings, Some(value)),
                 // A hybrid's power is its panels' too, so only its limit bounds that.
-                _ if has_a_limit => findings.witness.forget_power(),
+                _ if has_a_limit => note(findings, None),
                 // A battery that is full cannot charge, and is not to blame.
-                _ => findings.witness.note_power(kw, rated_kw, value.map(|it| it.max(Number::ZERO)), now()),
+                _ => note(findings, Some(value.map(|it| it.max(Number::ZERO)))),
             }
         }
     }

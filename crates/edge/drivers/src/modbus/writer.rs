@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use poletop_plan::evidence::Taken;
 use poletop_plan::overrides::{Allowed, LIMIT};
 use poletop_plan::write::{Delivery, Sending};
 use tokio_modbus::ExceptionCode;
@@ -368,6 +369,24 @@ impl Writer {
         outcome
     }
 
+    /// A poll that follows the newest write shows what has become of that, since a device has no queue.
+    fn note_taken(&self, equipment: &impl Equipment, name @ (_, output): &OutputName, sight: Sight) {
+        let ledger = &self.seat.ledger;
+        let Some(write) = ledger.newest(name).filter(|_| ledger.has_arrived(name)) else { return };
+        let wanted = write.value_at(now());
+        let has_it = || {
+            equipment.shows(output, wanted) == Some(true)
+                || equipment.has_rounded(output, wanted)
+                || equipment.shows_last_step(output)
+        };
+        let value = match sight {
+            Sight::Holds(held) | Sight::StuckAt(held) if !has_it() => held,
+            Sight::Missed => return,
+            _ => wanted,
+        };
+        ledger.note_taken(name, Taken { version: write.version, value });
+    }
+
     /// Gives each output the status that a poll has shown.
     pub fn judge(&mut self, equipment: &impl Equipment) {
         let is_shown = equipment.lacks(LIMIT).is_none() && equipment.shown(LIMIT).is_some();
@@ -376,6 +395,7 @@ impl Writer {
         ledger.note_own_timer(device, equipment.own_timer().filter(|_| !ledger.roster.hides_its_timer(device)));
         for name in ledger.outputs_of(device) {
             let sight = self.output(&name).look(&name.1, equipment);
+            self.note_taken(equipment, &name, sight);
             ledger.note_sight(&name, sight, now());
             self.output(&name).left.note_sight(sight);
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());

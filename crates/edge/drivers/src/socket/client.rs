@@ -2,6 +2,7 @@
 //!
 //! A client that keeps up is sent every write and renewal at once. For one that does not, nothing is queued but the names
 //! of the outputs that it is behind on, and each line is made from the ledger when the socket has room for it.
+//! Nor does the socket itself hold a queue: an output's next write waits until its last has been read.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,13 +13,16 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+use poletop_plan::evidence::Taken;
 use socket2::Socket;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
-use super::holding::{Holding, is_below};
+use super::backlog::Backlog;
+use super::holding::{Holding, PATIENCE, is_below};
 use super::protocol::ToClient;
+use super::unread::is_any_unread;
 use crate::interface::OutputName;
 use crate::ledger::{LEFT, Ledger};
 use crate::witness::Sight;
@@ -28,6 +32,11 @@ use crate::{Source, Status, Write, now};
 const MOST_UNSENT: usize = 64 << 10;
 /// A write that must not raise a limit gives a new client this long to say what that is.
 const FIRST_READING: Duration = Duration::from_secs(1);
+/// Of one output. A client that reads in bursts needs the latest renewals, and one that is slow at each line needs few.
+const MOST_UNREAD: u8 = 8;
+/// Nothing tells when a client reads, so that is looked for, at first soon.
+const GLANCES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
+const NOT_READING: &str = "its client is not reading";
 
 pub struct Client {
     pub socket: AsyncFd<Socket>,
@@ -59,6 +68,13 @@ struct State {
     /// Outputs to bring it up to date on, oldest first, and the same as a set.
     queue: VecDeque<OutputName>,
     queued: BTreeSet<OutputName>,
+    /// For its own outputs: how many lines it may have yet to read, and whether a write is among them.
+    unread: BTreeMap<OutputName, (u8, bool)>,
+    /// Since when the queue has waited for it to read those.
+    waiting_since: Option<Duration>,
+    backlogs: BTreeMap<OutputName, Backlog>,
+    /// The outputs whose last `status` may have been of an earlier write. It is weighed again, since no other need come.
+    doubted: BTreeSet<OutputName>,
     /// Bytes that must go first: the rest of a line, and any notices.
     unsent: Vec<u8>,
 }
@@ -67,6 +83,10 @@ impl State {
     fn status(&self, output: &OutputName) -> Status {
         let trouble = self.troubles.get(output).cloned().or_else(|| self.holdings.get(output)?.trouble(now()));
         trouble.unwrap_or(Status::Written)
+    }
+
+    fn reads_back(&self, output: &OutputName) -> bool {
+        self.spoken_of.get(output) == Some(&true)
     }
 
     fn accepts(&self, (device, output): &OutputName) -> bool {
@@ -117,6 +137,7 @@ impl Client {
         state.spoken_of.retain(|output, _| output.0 != *device);
         state.holdings.retain(|output, _| output.0 != *device);
         state.last_read.retain(|output, _| output.0 != *device);
+        state.backlogs.retain(|output, _| output.0 != *device);
     }
 
     /// The client's own word on an output, which stands until it gives another.
@@ -137,9 +158,11 @@ impl Client {
     /// An acknowledgement adds nothing from a client that reads the output back. `stands` is as in [`Holding::note`].
     pub fn note_sight(&self, output: OutputName, sight: Sight, at: Duration, stands: bool) {
         let mut state = self.state.borrow_mut();
-        let reads_back = state.spoken_of.entry(output.clone()).or_default();
-        if sight != Sight::Receipt || !*reads_back {
-            *reads_back = sight != Sight::Receipt;
+        if let Sight::Holds(held) = sight {
+            state.spoken_of.insert(output.clone(), true);
+            self.note_read_back(&mut state, &output, held, at, stands);
+        } else if !*state.spoken_of.entry(output.clone()).or_default() {
+            self.note_unseen(&state, &output);
             self.ledger.note_sight(&output, sight, at);
         }
         if let Sight::Holds(held) = sight
@@ -159,6 +182,48 @@ impl Client {
                 self.announce(&output);
             }
         }
+    }
+
+    fn note_read_back(&self, state: &mut State, output: &OutputName, held: Number, at: Duration, stands: bool) {
+        let is_behind = |state: &State| state.backlogs.get(output).is_some_and(|it| !it.is_empty());
+        if is_behind(state) {
+            self.has_read_all(state);
+        }
+        let (taken, as_of) = state.backlogs.get_mut(output).map_or((None, at), |it| it.place(&output.1, held, at));
+        taken.into_iter().for_each(|taken| self.ledger.note_taken(output, taken));
+        // A value that is out of bounds is so whichever write it is of.
+        let as_of = if self.ledger.allowed(output).includes(held) { as_of } else { at };
+        self.ledger.note_sight(output, Sight::Holds(held), as_of);
+        if stands && is_behind(state) {
+            state.doubted.insert(output.clone());
+            self.wake_by(state, at + PATIENCE);
+        }
+    }
+
+    /// All that can be known of an output that is not read back is that its client has read the write.
+    fn note_unseen(&self, state: &State, output: &OutputName) {
+        if let Some(taken) = state.backlogs.get(output).and_then(Backlog::last_read) {
+            self.ledger.note_taken(output, taken);
+            self.ledger.tell(output);
+        }
+    }
+
+    /// A system that cannot tell has only the socket's room to go by.
+    fn has_read_all(&self, state: &mut State) -> bool {
+        if state.unread.is_empty() {
+            return true;
+        }
+        if !state.unsent.is_empty() || is_any_unread(self.socket.get_ref()).unwrap_or(false) {
+            return false;
+        }
+        state.waiting_since = None;
+        for (output, _) in std::mem::take(&mut state.unread).into_iter().filter(|(_, (_, has_a_write))| *has_a_write) {
+            state.backlogs.get_mut(&output).into_iter().for_each(|backlog| backlog.note_read(now()));
+            if !state.reads_back(&output) {
+                self.note_unseen(state, &output);
+            }
+        }
+        true
     }
 
     /// Whether the newest write must not raise the output, and would or could.
@@ -210,7 +275,7 @@ impl Client {
         if self.flush(state).is_err() {
             self.is_behind.notify_one();
             if accepts {
-                self.ledger.settle(output, Status::Unreachable("its client is not reading".into()));
+                self.ledger.settle(output, Status::Unreachable(NOT_READING.into()));
             }
         }
     }
@@ -225,11 +290,29 @@ impl Client {
         }
     }
 
-    /// Sends what the socket had no room for, whenever it has. A broken socket is noticed by the task that reads it.
+    /// Sends what has had to wait, as the client reads. A broken socket is noticed by the task that reads it.
     pub async fn catch_up(self: Rc<Self>) {
         loop {
             self.is_behind.notified().await;
-            let _ = self.socket.async_io(Interest::WRITABLE, |_| self.flush(&mut self.state.borrow_mut())).await;
+            let [mut pause, longest] = GLANCES;
+            loop {
+                let _ = self.socket.async_io(Interest::WRITABLE, |_| self.flush(&mut self.state.borrow_mut())).await;
+                tokio::time::sleep(pause).await;
+                let state = &mut *self.state.borrow_mut();
+                if !self.has_read_all(state) {
+                    self.give_up_waiting(state);
+                    pause = longest.min(2 * pause);
+                } else if state.queue.is_empty() && state.unsent.is_empty() {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn give_up_waiting(&self, state: &State) {
+        let is_late = state.waiting_since.is_some_and(|since| now() >= since + PATIENCE);
+        for output in state.queue.iter().take_while(|_| is_late).filter(|output| state.accepts(output)) {
+            self.ledger.settle(output, Status::Unreachable(NOT_READING.into()));
         }
     }
 
@@ -254,6 +337,12 @@ impl Client {
 
     fn judge_holdings(&self) {
         let state = &mut *self.state.borrow_mut();
+        for output in std::mem::take(&mut state.doubted) {
+            let shown = state.backlogs.get(&output).and_then(Backlog::shown);
+            if let Some(held) = shown.filter(|_| !state.troubles.contains_key(&output)) {
+                self.note_read_back(state, &output, held, now(), true);
+            }
+        }
         let accepted = state.holdings.iter().filter(|(output, _)| state.accepts(output));
         for (output, due) in Vec::from_iter(accepted.filter_map(|(output, it)| Some((output.clone(), it.due()?)))) {
             match now() < due {
@@ -263,7 +352,7 @@ impl Client {
         }
     }
 
-    /// Sends until there is nothing left, or fails with [`ErrorKind::WouldBlock`].
+    /// Sends until there is nothing left that may go yet, or fails with [`ErrorKind::WouldBlock`].
     fn flush(&self, state: &mut State) -> io::Result<()> {
         loop {
             while !state.unsent.is_empty() {
@@ -271,23 +360,28 @@ impl Client {
                 state.unsent.drain(..sent);
             }
             let Some(output) = state.queue.front().cloned() else { return Ok(()) };
-            self.update(state, &output)?;
+            if !self.update(state, &output)? {
+                state.waiting_since.get_or_insert_with(now);
+                self.is_behind.notify_one();
+                return Ok(());
+            }
             state.queue.pop_front();
             state.queued.remove(&output);
         }
     }
 
-    fn update(&self, state: &mut State, output: &OutputName) -> io::Result<()> {
-        let Some(mut write) = self.ledger.newest(output) else { return Ok(()) };
+    /// False if its line must wait until earlier ones have been read.
+    fn update(&self, state: &mut State, output: &OutputName) -> io::Result<bool> {
+        let Some(mut write) = self.ledger.newest(output) else { return Ok(true) };
         if write.has_expired(now()) {
             write.lapse();
         }
         let has_arrived = self.ledger.has_arrived(output);
         if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) && !has_arrived {
-            return Ok(());
+            return Ok(true);
         }
         if !has_arrived && state.accepts(output) && self.withholds(state, output) {
-            return Ok(());
+            return Ok(true);
         }
         if let Some(holding) = state.holdings.get_mut(output) {
             holding.follow(&output.1, self.wanted(output));
@@ -298,7 +392,7 @@ impl Client {
             if state.accepts(output) {
                 self.ledger.set_status(output, if has_arrived { status } else { Status::command_ended_unsent() });
             }
-            return Ok(());
+            return Ok(true);
         }
         // A write that differs only in when it expires is a renewal.
         let is_same = |known: &Write| known.clone().map_expiry(drop) == write.clone().map_expiry(drop);
@@ -309,16 +403,24 @@ impl Client {
         };
         let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
             // The client has no lease to keep for an output that is declared `hold`.
-            Some((_, true)) if write.hold.is_some() => return Ok(()),
+            Some((_, true)) if write.hold.is_some() => return Ok(true),
             Some((_, true)) if write.source == Source::Lapse && !write.is_unnumbered() => None,
             Some((known, true)) if !known.has_expired(now()) => Some(ToClient::renew(&write)),
             Some(_) => Some(ToClient::write(&write, false)),
             None if state.known.get(output).is_some_and(still_holds_it) => Some(ToClient::write(&write, false)),
             None => Some(ToClient::write(&write, !write.may_be_in_force())),
         };
-        if let Some(mut line) = message.map(|message| message.to_line()) {
-            let sent = self.send(&line)?;
+        if let Some(message) = message {
+            let (is_a_write, mut line) = (!matches!(message, ToClient::Renew { .. }), message.to_line());
+            let is_full = |&(lines, has_a_write): &(u8, bool)| lines >= MOST_UNREAD || has_a_write && is_a_write;
+            if state.unread.get(output).is_some_and(is_full) && !self.has_read_all(state) {
+                return Ok(false);
+            }
+            let (began, sent) = (now(), self.send(&line)?);
             state.unsent = line.split_off(sent);
+            if state.accepts(output) {
+                self.note_line(state, output, is_a_write.then_some((&write, began)));
+            }
         }
         if let Some(deadline) = write.deadline() {
             self.wake_by(state, deadline);
@@ -334,7 +436,19 @@ impl Client {
                 false => self.ledger.note_arrival(output),
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// It is a renewal, unless there is a write that was sent at that time.
+    fn note_line(&self, state: &mut State, output: &OutputName, write: Option<(&Write, Duration)>) {
+        let (lines, has_a_write) = state.unread.entry(output.clone()).or_default();
+        (*lines, *has_a_write) = (*lines + 1, *has_a_write || write.is_some());
+        if let Some((&Write { version, value, .. }, at)) = write {
+            state.backlogs.entry(output.clone()).or_default().note_sent(Taken { version, value }, at);
+            if !state.reads_back(output) {
+                self.is_behind.notify_one();
+            }
+        }
     }
 
     fn send(&self, bytes: &[u8]) -> io::Result<usize> {

@@ -10,7 +10,7 @@ use crate::modbus::ROUNDING;
 use crate::witness::LEAST_POWER_ERROR_KW;
 
 /// As long as a Modbus device may keep its old value.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Holding(Option<Stray>);
@@ -27,7 +27,7 @@ struct Stray {
 impl Holding {
     /// A `status` is a word that `stands`, and a reading is only of its moment.
     pub fn note(&mut self, output: &str, held: Number, wanted: Option<Number>, at: Duration, stands: bool) {
-        let unmoved = self.0.filter(|first| (first.value.to_f64() - held.to_f64()).abs() <= error(held));
+        let unmoved = self.0.filter(|first| is_near(held, first.value));
         let (value, since) = unmoved.map_or((held, at), |first| (first.value, first.since));
         self.0 = differs(output, held, wanted).then_some(Stray { value, since, until: (!stands).then_some(at) });
     }
@@ -56,6 +56,10 @@ fn error(held: Number) -> f64 {
 fn differs(output: &str, held: Number, wanted: Option<Number>) -> bool {
     let excess = wanted.map_or(0.0, |wanted| held.to_f64() - wanted.to_f64());
     excess > error(held) || output != LIMIT && -excess > error(held)
+}
+
+pub fn is_near(held: Number, value: Number) -> bool {
+    (value.to_f64() - held.to_f64()).abs() <= error(held)
 }
 
 pub fn is_below(held: Number, value: Number) -> bool {

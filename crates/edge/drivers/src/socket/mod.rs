@@ -1,9 +1,11 @@
 //! A local socket of JSON lines, for equipment, simulators and checkers. `docs/driver-socket.md` is its specification.
 
 mod address;
+mod backlog;
 mod client;
 mod holding;
 mod protocol;
+mod unread;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +19,7 @@ use anyhow::{Result, ensure};
 use client::Client;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
-use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT};
+use poletop_plan::vocabulary::{BOUNDS_OF_POWER, LIMIT, POWER};
 use poletop_plan::write::OwnTimer;
 use protocol::{FromClient, Observation, ToClient};
 use socket2::Socket;
@@ -220,7 +222,11 @@ impl Server {
                 self.ledger.deliver(samples);
             }
             FromClient::Observed { readings } => {
-                self.ledger.deliver(readings.into_iter().map(Observation::into_sample).collect::<Result<_>>()?);
+                let samples = readings.into_iter().map(Observation::into_sample).collect::<Result<Vec<_>>>()?;
+                for sample in samples.iter().filter(|it| *it.input == *POWER) {
+                    self.ledger.note_metered_power(&sample.device, sample.power("kw"), sample.taken);
+                }
+                self.ledger.deliver(samples);
             }
             FromClient::Status { device, output, status, reason, value } => {
                 ensure!(value.is_none_or(|value| value.abs() < 1e12), "`value` must be below 10^12 in size");

@@ -8,6 +8,7 @@ use std::time::Duration;
 use poletop_drivers::{Source, Write, now};
 use poletop_plan::Revision;
 use poletop_plan::evidence::Standing::{Acknowledged, Contradicted, Seen, Sent};
+use poletop_plan::overrides::Allowed;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -407,4 +408,40 @@ fn an_observer_gives_readings_with_their_own_times_and_takes_no_device_from_its_
     driver.send(readings("d/a", 1.0, 2.0));
     gateway.await_sample("a power kw=2");
     assert_eq!(Vec::from_iter(gateway.samples.iter().map(|it| it.taken.as_millis())), [250, 500, 750, 1_000]);
+}
+
+#[test]
+fn a_slow_client_has_one_old_value_at_most_before_the_newest_on_either_kind_of_socket() {
+    fn check(mut gateway: Gateway, mut stream: impl std::io::Read + std::io::Write) {
+        writeln!(stream, "{}", json!({"type": "offer", "devices": ["d/a"]})).unwrap();
+        gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+        gateway.await_status("a limit", "written");
+        for version in 2..=20 {
+            gateway.drivers.write(Write { version, ..rule("a", "limit", version as f64, LONG) });
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        gateway.await_status("a limit", "unreachable: its client is not reading");
+        let lines = BufReader::new(stream).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        assert_eq!(Vec::from_iter(lines.filter_map(|line| line["version"].as_u64()).take(2)), [1, 20]);
+    }
+    let (folder, gateway) = start();
+    check(gateway, UnixStream::connect(folder.path().join("s")).unwrap());
+    let address = poletop_ports::unused();
+    check(Gateway::start(&format!("socket = '{address}'")), std::net::TcpStream::connect(address).unwrap());
+}
+
+#[test]
+fn a_power_that_another_client_observes_contradicts_a_limit_that_is_read_back() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(with_failsafe_of_zero(rule("a", "limit", 0.0, LONG)));
+    gateway.drivers.watch(name("a"), "limit".into());
+    let mut client = Client::offering(&folder, "d/a");
+    client.receive();
+    client.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 0}));
+    let mut meter = Client::connect(&folder, json!({"type": "observed", "readings": []}));
+    for (kw, standing) in [(0, Seen), (5, Contradicted), (0, Seen)] {
+        let reading = json!({"device": "d/a", "input": "power", "values": {"kw": kw}, "taken": now().as_secs_f64()});
+        meter.send(json!({"type": "observed", "readings": [reading]}));
+        until(|| gateway.drain().evidence.last().is_some_and(|it| it.standing(Allowed::NO_POWER) == standing));
+    }
 }

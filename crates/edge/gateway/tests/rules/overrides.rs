@@ -533,9 +533,9 @@ fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
     rig.is_disk_full = false;
     rig.wait(START);
     let (device, limit) = (rig.last().device.clone(), rig.last().output.clone());
-    rig.gateway.handle_evidence(&device, &limit, Evidence::seen(Number::ONE));
+    rig.gateway.handle_evidence(&device, &limit, Evidence::seen(0, Number::ONE));
     assert_eq!(rig.confirmation(), Some((0, 1)));
-    rig.gateway.handle_evidence(&device, &limit, Evidence::seen(Number::ZERO));
+    rig.gateway.handle_evidence(&device, &limit, Evidence::seen(0, Number::ZERO));
     assert_eq!(rig.confirmation(), Some((1, 0)));
     rig.gateway.handle_status(&device, &limit, Err("it does not answer".into()));
     assert_eq!(rig.confirmation(), Some((0, 1)));

@@ -200,3 +200,16 @@ fn a_point_that_is_declared_anew_is_not_a_second_inverter() {
     let after_a_delete = [posts[0], of_point(2, 1, 3_000, 900)];
     assert_eq!(flow("", &after_a_delete, Output::GenerationLimit), Some((3.0, 900)));
 }
+
+#[test]
+fn it_lacks_each_control_that_its_capability_or_its_settings_leave_out() {
+    let mut telemetry = Telemetry::default();
+    for (kind, field, bits) in
+        [(FormKind::Capability, "doeModesSupported", 5), (FormKind::Settings, "doeModesEnabled", 3)]
+    {
+        let fields = [(field, Field::Number(Number::from_integer(bits).unwrap()))];
+        telemetry.hear_form(kind, &fields.into(), &row(""), MOMENT);
+    }
+    let outputs = [Output::ExportLimit, Output::ImportLimit, Output::GenerationLimit, Output::Connect];
+    assert_eq!(outputs.map(|it| telemetry.lacks(it)), [false, true, true, false]);
+}
