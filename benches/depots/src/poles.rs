@@ -178,6 +178,7 @@ impl Devices {
             report.add_output(
                 &output.name,
                 OutputReport {
+                    standing: Default::default(),
                     device,
                     written,
                     obeyed,

@@ -56,10 +56,24 @@ pub struct Headcount {
 /// A gateway's answer to that. It gives none until its disk has the subject.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Confirmation {
-    /// How many outputs of its devices have been seen with a value that the subject allows.
-    pub devices: u32,
-    /// The others, each as `output/id`, with what is known of each.
+    /// The outputs of its devices that it speaks for.
+    pub ports: Roll,
+    /// Those that have not been seen with a value that the subject allows, each as `output/id`, with what is known of each.
     pub others: Vec<(Arc<str>, Standing)>,
+}
+
+/// A digest of the names of some devices' outputs, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll(#[serde(with = "postcard::fixint::le")] u32);
+
+impl Roll {
+    pub fn add(&mut self, output: &str, table: &str, id: &str) {
+        let mut hasher = blake3::Hasher::new();
+        for name in [output, table, id] {
+            hasher.update(name.as_bytes()).update(&[0xFF]);
+        }
+        self.0 = self.0.wrapping_add(short(hasher.finalize().into()) as u32);
+    }
 }
 
 /// What a controller tells the keeper on its board.

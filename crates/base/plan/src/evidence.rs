@@ -48,6 +48,13 @@ impl Standing {
         matches!(self, Standing::Sent | Standing::Acknowledged | Standing::Seen | Standing::Running)
     }
 
+    /// A device with several outputs has the standing of the gravest.
+    pub fn graver(self, other: Standing) -> Standing {
+        use Standing::*;
+        let order = [Seen, Acknowledged, Sent, Running, Unknown, Contradicted];
+        std::cmp::max_by_key(self, other, |it| order.iter().position(|known| known == it))
+    }
+
     /// For an operator.
     pub fn meaning(self) -> &'static str {
         match self {

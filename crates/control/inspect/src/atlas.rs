@@ -286,6 +286,12 @@ impl Atlas {
         gateways.flat_map(|(site, gateway)| gateway.outputs.iter().map(move |output| (site, gateway, output)))
     }
 
+    /// That of the output's device.
+    pub fn table_of(&self, output: &Output) -> Option<&str> {
+        let program = self.programs.named(&output.program)?;
+        program.table_of(&program.relations[program.relation_named(&output.port.0)?])
+    }
+
     /// Whether the device's driver cannot write the output.
     pub fn is_unwritable(&self, port: &Port) -> bool {
         self.unwritable.get_or_init(|| unwritable(&self.program, &self.deployed)).contains(port)

@@ -34,7 +34,9 @@ mod survey;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod touched;
 mod troubles;
+mod verdict;
 mod watched;
 mod why;
 mod world;

@@ -5,75 +5,103 @@ use std::collections::BTreeMap;
 use poletop_keeper::Snapshot;
 use poletop_plan::Revision;
 use poletop_plan::overrides::Override;
-use poletop_protocol::report::Report;
+use poletop_protocol::report::{OutputReport, Report};
 
 use crate::api::Reach;
-use crate::atlas::Output;
+use crate::survey::Picture;
+use crate::touched::{Touched, Unclaimed};
+use crate::verdict::Verdict;
+use crate::world::{Port, SiteIndex};
 use crate::{Error, Inspector};
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Progress {
-    InForce,
-    OnItsWay,
-    OutOfReach,
-}
 
 impl Inspector {
     /// It asks the sites whose slices have changed in this revision or since, or all if a switching may have brought devices
     /// under an override. Revision 0 stands for each device's newest plan.
     pub fn reach(&self, snapshot: &Snapshot, revision: u64) -> Result<Reach, Error> {
-        let world = self.atlas(snapshot)?;
-        if revision > world.revision.0 {
+        let (world, since) = (self.atlas(snapshot)?, Revision(revision));
+        if since > world.revision {
             return Err(Error::NotFound(format!("this keeper has no revision {revision}")));
         }
-        let has_switched = snapshot.has_switched_since(Revision(revision)) && snapshot.overrides.has_any_on_rows();
-        let sites =
-            (0..world.sites.len()).filter(|&site| has_switched || world.sites[site].label.revision.0 >= revision);
-        let (picture, program, mut devices) = (self.survey(&world, sites.clone()), &world.program, BTreeMap::new());
-        for (site, gateway) in sites.flat_map(|site| world.sites[site].gateways().iter().map(move |it| (site, it))) {
-            let report = picture.report(site, gateway.id).map(|told| told.report);
-            for output in &gateway.outputs {
-                let bounds =
-                    if has_switched { output.overrides(None, &world, &snapshot.overrides) } else { Vec::new() };
-                let is_undecided = has_switched && snapshot.are_overrides_spreading;
-                if output.latest_revision().0 < revision && bounds.is_empty() && !is_undecided {
-                    continue;
-                }
-                let relation = program.relation_named(&output.port.0).map(|id| &program.relations[id]);
-                let Some(table) = relation.and_then(|it| it.device_table()) else { continue };
-                let progress = match report {
-                    None => Progress::OutOfReach,
-                    Some(report) if is_undecided || lacks_any(report, output, &bounds) => Progress::OnItsWay,
-                    Some(report) if revision == 0 => progress(report, output, output.latest_revision().0),
-                    Some(report) => progress(report, output, revision.min(output.latest_revision().0)),
-                };
-                let device = format!("{}/{}", program.relations[table].name, output.port.1);
-                let worst = devices.entry(device).or_insert(progress);
-                *worst = progress.max(*worst);
+        let needed = if revision == 0 { world.revision } else { since };
+        let has_switched = snapshot.has_switched_since(since) && snapshot.overrides.has_any_on_rows();
+        let is_undecided = has_switched && snapshot.are_overrides_spreading;
+        let touched = Touched::by(snapshot, &world, since);
+        let includes = |port: &Port, planned: Revision| {
+            touched.as_ref().map_or(planned >= since, |it| it.includes(port, planned >= since))
+        };
+        let unclaimed = touched.as_ref().map(|it| self.unclaimed(&world, it)).transpose()?.unwrap_or_default();
+        let sites = (0..world.sites.len()).filter(|&site| has_switched || world.sites[site].label.revision >= since);
+        let picture = self.survey(&world, sites.clone().chain(unclaimed.iter().map(|it| it.site)));
+        let lacks_it =
+            |site: SiteIndex, report: &Report| report.revision < needed.min(world.sites[site].label.revision);
+
+        let mut devices = BTreeMap::<String, Verdict>::new();
+        let mut note = |table: &str, (_, id): &Port, verdict: Verdict| {
+            let worst = devices.entry(format!("{table}/{id}")).or_insert(Verdict::Seen);
+            *worst = verdict.max(worst.clone());
+        };
+        for (site, gateway, output) in world.outputs(sites.clone()) {
+            let bounds = if has_switched { output.overrides(None, &world, &snapshot.overrides) } else { Vec::new() };
+            if !includes(&output.port, output.latest_revision()) && bounds.is_empty() && !is_undecided {
+                continue;
             }
+            let Some(table) = world.table_of(output) else { continue };
+            let verdict = match picture.report(site, gateway.id).map(|told| (told.report, output.reported(told.report)))
+            {
+                None => Verdict::Silent,
+                Some((report, Some(it))) if !lacks_it(site, report) && !is_undecided && has_all(it, &bounds) => {
+                    output.verdict(it, needed)
+                }
+                Some(_) => Verdict::Behind,
+            };
+            note(table, &output.port, verdict);
         }
-        let those = |wanted| devices.iter().filter(move |(_, it)| **it == wanted).map(|(device, _)| device.clone());
-        Ok(Reach {
-            devices: devices.len(),
-            in_force: those(Progress::InForce).count(),
-            out_of_reach: those(Progress::OutOfReach).collect(),
-            on_its_way: those(Progress::OnItsWay).collect(),
-            refresh_ms: picture.refresh.as_millis() as u32,
-        })
+        for (site, (port, left)) in sites.flat_map(|at| world.sites[at].dropped.iter().map(move |it| (at, it))) {
+            let output = world.dropped.iter().find(|it| it.name == *port.0);
+            let Some(output) = output.filter(|_| left.revision >= revision && includes(port, needed)) else { continue };
+            let verdict = match picture.reported_at(site, port) {
+                None => Verdict::Silent,
+                Some((report, _)) if lacks_it(site, report) => Verdict::Behind,
+                Some((_, reported)) => Verdict::of_the_dropped(reported),
+            };
+            note(&output.table, port, verdict);
+        }
+        for Unclaimed { program, table, port, site, value } in unclaimed {
+            // Another program may hold it as low.
+            let is_held = |it: &&OutputReport| it.written.is_some_and(|written| written.value <= value);
+            let held = picture.reported_at(site, &port).map(|(_, reported)| reported).filter(is_held);
+            note(&table, &port, held.map_or(Verdict::Unclaimed(program, value), Verdict::at_the_equipment));
+        }
+        Ok(Reach { refresh_ms: picture.refresh.as_millis() as u32, ..sum_up(devices) })
     }
 }
 
-fn lacks_any(report: &Report, output: &Output, overrides: &[Override]) -> bool {
-    let known = output.reported(report).map_or(&[][..], |it| &it.overrides);
-    overrides.iter().any(|wanted| known.iter().all(|it| it.name != wanted.name))
+impl Picture<'_> {
+    /// From whichever gateway of the site has it.
+    fn reported_at(&self, site: SiteIndex, (output, id): &Port) -> Option<(&Report, &OutputReport)> {
+        let reports = self.world.sites[site].gateway_ids().iter().filter_map(|&it| self.report(site, it));
+        let found = reports.filter_map(|told| Some((told.report, told.report.output(output, id)?)));
+        found.max_by_key(|(_, reported)| reported.written.map(|it| it.version))
+    }
 }
 
-/// A gateway that has the change may still be obeying the plan before it.
-fn progress(report: &Report, Output { port: (name, device), .. }: &Output, revision: u64) -> Progress {
-    let outputs = report.outputs.iter().filter(|it| it.name == *name).flat_map(|it| &it.devices);
-    let mut obeyed = outputs.filter(|it| it.device == *device).filter_map(|it| it.obeyed.as_ref());
-    match report.revision.0 < revision || obeyed.any(|it| it.revision.0 < revision) {
-        true => Progress::OnItsWay,
-        false => Progress::InForce,
+fn has_all(reported: &OutputReport, overrides: &[Override]) -> bool {
+    overrides.iter().all(|wanted| reported.overrides.iter().any(|it| it.name == wanted.name))
+}
+
+fn sum_up(devices: BTreeMap<String, Verdict>) -> Reach {
+    let mut reach = Reach { devices: devices.len(), ..Reach::default() };
+    for (device, verdict) in devices {
+        reach.in_force += usize::from(verdict <= Verdict::Unseen);
+        let list = match verdict {
+            Verdict::Seen => continue,
+            Verdict::Unseen => &mut reach.unseen,
+            Verdict::Untaken | Verdict::Behind | Verdict::Uncommanded | Verdict::Contradicted => &mut reach.on_its_way,
+            Verdict::Unwritten(_) | Verdict::Silent => &mut reach.out_of_reach,
+            Verdict::Overridden(_) | Verdict::Unclaimed(..) => &mut reach.overruled,
+        };
+        list.push(device.clone());
+        reach.reasons.insert(device, verdict.to_string());
     }
+    reach
 }

@@ -37,7 +37,7 @@ impl From<Setpoint> for Standing {
     }
 }
 
-fn allowed(reported: &OutputReport) -> Allowed {
+pub fn allowed(reported: &OutputReport) -> Allowed {
     bounds_of(&reported.overrides)
 }
 
@@ -115,12 +115,11 @@ impl Gateway {
     /// changed. That may be by an output or a state which the slice with this label has dropped.
     pub fn outdated_devices(&self, report: &Report, slice: &Label) -> usize {
         let planned = BTreeMap::from_iter(self.outputs.iter().map(|it| ((&*it.port.0, &*it.port.1), it)));
-        let is_outdated = |&(name, reported): &(&str, &OutputReport)| {
-            let output = planned.get(&(name, &*reported.device));
-            let revision = output.map_or(slice.revision, |output| output.latest_revision());
-            let failsafe = output.and_then(|output| output.failsafe()).map(|it| allowed(reported).bound(it));
-            reported.obeyed.as_ref().is_some_and(|obeyed| obeyed.revision < revision)
-                || reported.written.zip(failsafe).is_some_and(|(it, new)| it.revision < revision && it.value != new)
+        let is_outdated = |&(name, reported): &(&str, &OutputReport)| match planned.get(&(name, &*reported.device)) {
+            Some(output) => output.is_behind(reported, slice.revision),
+            // A state or a command drives nothing once the gateway has a plan without it.
+            None if report.revision >= slice.revision && reported.written.is_none() => false,
+            None => reported.obeyed.as_ref().is_some_and(|obeyed| obeyed.revision < slice.revision),
         };
         let all = report.outputs.iter().flat_map(|output| output.devices.iter().map(|it| (&*output.name, it)));
         BTreeSet::from_iter(all.filter(is_outdated).map(|(_, reported)| &reported.device)).len()

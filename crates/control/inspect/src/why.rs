@@ -17,6 +17,7 @@ use crate::setpoints::Standing;
 use crate::sites::silent_neighbours;
 use crate::survey::Picture;
 use crate::tables::{command_text, split_command};
+use crate::verdict::Verdict;
 use crate::world::{Atlas, Gateway, Output, Port, SiteIndex, World};
 use crate::{Error, Inspector, troubles};
 
@@ -201,6 +202,7 @@ fn dropped_accounts(picture: &Picture, device: &str) -> Vec<Account> {
             holder,
             gateway,
             setpoint,
+            unconfirmed: None,
             holds,
             state,
             command,
@@ -301,6 +303,11 @@ impl Subject<'_> {
             program: Some(self.output.program.to_string()),
             others: Vec::new(),
             setpoint: self.port.standing(reported, self.world, self.overrides).and_then(|standing| standing.setpoint()),
+            unconfirmed: reported
+                .filter(|it| it.written.is_some())
+                .map(Verdict::at_the_equipment)
+                .filter(|it| [Verdict::Untaken, Verdict::Contradicted].contains(it))
+                .map(|it| it.to_string()),
             holds: matches!(self.output.kind, OutputKind::Hold { .. }),
             state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
             command: obeyed

@@ -70,6 +70,7 @@ use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
 use raft::RawNode;
 pub use status::{CommandInDoubt, Compiling, Deployed, Held, ProgramStatus, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
+pub use undone_since::UNDONE;
 
 use crate::chores::Chores;
 use crate::clock::Clock;

@@ -6,6 +6,9 @@ use crate::Change;
 use crate::ledger::{Content, facts};
 use crate::target::Target;
 
+/// How each of these warnings begins.
+pub const UNDONE: &str = "warning: this was saved before, but";
+
 /// The warning for a change that was saved as this revision. It is empty if nothing has undone that.
 pub fn warning(content: &Content, change: &Change, saved_as: Revision) -> String {
     let is_in_force =
@@ -41,5 +44,5 @@ pub fn warning(content: &Content, change: &Change, saved_as: Revision) -> String
         }
         _ => return String::new(),
     };
-    format!("warning: this was saved before, but {what}. To make the change again, make a new request, with no --id\n")
+    format!("{UNDONE} {what}. To make the change again, make a new request, with no --id\n")
 }

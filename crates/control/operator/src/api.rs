@@ -121,6 +121,9 @@ pub struct Overrides {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Confirmations {
+    /// Set if the override may cover devices that this keeper does not know of. It says why, and the count then confirms nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     /// How many the override covers.
     pub devices: usize,
     /// How many of them have been seen with a value that it allows, by a gateway that has it on disk.
@@ -136,6 +139,12 @@ pub struct Confirmations {
     pub left_running: Vec<LeftRunning>,
     /// False while those are still being asked.
     pub is_final: bool,
+}
+
+impl Confirmations {
+    pub fn is_whole(&self) -> bool {
+        self.not_current.is_none() && self.devices > 0 && self.confirmed == self.devices
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -6,8 +6,8 @@ mod service;
 
 pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, age_of, default_profile, escape, new_request_id};
 pub use poletop_keeper::{
-    Backup, Change, HISTORY_RECORDS, HOW_TO_OVERRULE, ProgramText, RetiredKeys, Role, Status, check_central_run,
-    printable, spell,
+    Backup, Change, HISTORY_RECORDS, HOW_TO_OVERRULE, ProgramText, RetiredKeys, Role, Status, UNDONE,
+    check_central_run, printable, spell,
 };
 pub use poletop_plan::overrides::spell_bounds;
 #[doc(hidden)]

@@ -220,6 +220,7 @@ impl Gateway {
                 held_back: port.held_back(now).filter(|_| wants_answers).cloned().map(Box::new),
                 claims: if wants_answers { port.claims(now) } else { Vec::new() },
                 failure: self.inspection.failure(port).cloned(),
+                standing: self.standing(port, None),
                 overrides: self.overrides.reported_for(port, wants_answers),
             };
             report.add_output(&port.name, output);

@@ -252,17 +252,17 @@ impl Gateway {
     /// Each override that the gateway would now confirm for a device.
     pub fn confirmed_overrides(&self) -> impl Iterator<Item = (&Override, &DeviceName)> {
         let is_on_disk = self.out.disk.has_synced(self.overrides.edition);
-        let is_seen = move |port: &&Port| is_on_disk && port.evidence().at_best == Standing::Seen;
-        self.devices.outputs.ports().iter().filter(is_seen).flat_map(|port| {
+        let is_bounded = move |port: &&Port| is_on_disk && port.is_leased() && !port.overrides.is_empty();
+        self.devices.outputs.ports().iter().filter(is_bounded).flat_map(|port| {
             let its = self.overrides.of(port).into_iter().filter(|terms| *terms.output == *port.name);
             let its = its.filter(|terms| self.overrides.has_in_full(terms));
-            its.filter(|terms| self.standing(port, terms) == Standing::Seen).map(|terms| (&**terms, &port.device))
+            its.filter(|terms| self.standing(port, Some(terms)) == Standing::Seen).map(|terms| (&**terms, &port.device))
         })
     }
 
-    /// By this override's own bounds, which another may keep the output from.
-    fn standing(&self, port: &Port, terms: &Override) -> Standing {
-        let standing = port.evidence().standing(terms.allowed);
+    /// By an override's own bounds, which another may keep the output from, or else by what the output is being written.
+    pub(crate) fn standing(&self, port: &Port, terms: Option<&Override>) -> Standing {
+        let standing = port.standing(terms.map(|terms| terms.allowed));
         if standing.is_settled() && self.inspection.failure(port).is_some() { Standing::Unknown } else { standing }
     }
 
@@ -339,10 +339,11 @@ impl Gateway {
         for port in self.devices.outputs.ports().iter().filter(|port| port.is_leased()) {
             let Some(piece) = pieces.clone().find(|it| it.bounds(&port.device, &port.name)) else { continue };
             let Some(terms) = port.apply(&piece.of) else { continue };
+            confirmation.ports.add(&port.name, &port.device.table, &port.device.id);
             let is_running = piece.of.is_a_stop() && port.runs_under_a_stop();
-            let standing = self.standing(port, &terms);
+            let standing = self.standing(port, Some(&terms));
             match if is_running && standing.is_settled() { Standing::Running } else { standing } {
-                Standing::Seen => confirmation.devices += 1,
+                Standing::Seen => {}
                 standing => confirmation.others.push((format!("{}/{}", port.name, port.device.id).into(), standing)),
             }
         }

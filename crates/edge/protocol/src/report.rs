@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::evidence::Standing;
 use poletop_plan::overrides::Override;
 pub use poletop_plan::write::Source;
 use poletop_plan::{Command, DeviceName, KeyGeneration, Memory, NodeId, Revision, Rows, deflate};
@@ -158,6 +159,8 @@ pub struct OutputReport {
     pub claims: Vec<Claimed>,
     /// Why the driver cannot get writes through to the equipment.
     pub failure: Option<String>,
+    /// How far the equipment is known to have what it is being written.
+    pub standing: Standing,
     /// Those that bound it. Their owners and reasons are left out unless [`Query::wants_answers`].
     pub overrides: Vec<Override>,
 }

@@ -52,5 +52,8 @@ fn of_an_override(client: &Client, OverrideInForce { id, name, .. }: &OverrideIn
     }
     let causes = String::from_iter(by_cause.iter().map(|(cause, devices)| format!("; {}: {cause}", some_of(devices))));
     let devices = counted(found.devices - found.confirmed, "device");
-    (found.confirmed < found.devices).then(|| format!("override {name}: not confirmed by {devices}{causes}"))
+    let unknown = found.not_current.map(|why| format!("override {name}: which devices it covers is not known: {why}"));
+    (found.confirmed < found.devices)
+        .then(|| format!("override {name}: not confirmed by {devices}{causes}"))
+        .or(unknown)
 }

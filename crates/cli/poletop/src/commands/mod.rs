@@ -50,7 +50,7 @@ mod sites;
 mod status;
 mod test;
 mod verify;
-mod watch;
+pub mod watch;
 mod why;
 mod why_then;
 

@@ -90,7 +90,7 @@ struct Listed {
 
 impl<T> Confirmed<T> {
     fn is_confirmed(&self) -> bool {
-        self.confirmations.as_ref().is_some_and(|it| it.devices > 0 && it.confirmed == it.devices)
+        self.confirmations.as_ref().is_some_and(Confirmations::is_whole)
     }
 }
 
@@ -146,7 +146,7 @@ fn is_overruling_confirmed(outcome: &Outcome) -> bool {
 }
 
 fn confirmation_lines(all: &Confirmations) -> Vec<String> {
-    let Confirmations { devices, confirmed, unconfirmed, standings, left_running, .. } = all;
+    let Confirmations { not_current, devices, confirmed, unconfirmed, standings, left_running, .. } = all;
     let heading = match unconfirmed.len() {
         _ if *devices == 0 => {
             "NOTHING CAN BE CONFIRMED: the keepers know of no device that it is on with that output".to_owned()
@@ -160,6 +160,11 @@ fn confirmation_lines(all: &Confirmations) -> Vec<String> {
         .into_iter()
         .chain(standings.iter().take(MOST_NAMED).map(|(device, it)| format!("  {device}  {}", it.meaning())))
         .chain(more)
+        .chain(
+            not_current
+                .iter()
+                .map(|why| format!("NOT CURRENT: this count may be out of date, and leave devices out: {why}")),
+        )
         .chain(left_running.iter().map(|LeftRunning { output, devices, because }| {
             format!("NOT STOPPED: `{output}` of {}, since {because}", counted(*devices, "device"))
         }))

@@ -46,6 +46,7 @@ impl Why {
             let holder = account.holder.as_ref().map_or("nobody who answers", String::as_str);
             lines.push(format!("Its gateway is {gateway}, and its site {} is served by {holder}.", account.site));
         }
+        lines.extend(account.unconfirmed.iter().map(|why| format!("NOT CONFIRMED at the equipment: {why}.")));
         for Bound { name, owner, reason, allows } in &account.overrides {
             lines.push(format!("OVERRIDE {name}, by {owner}, keeps it {allows}: {reason}"));
         }

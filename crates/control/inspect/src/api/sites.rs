@@ -97,16 +97,28 @@ pub struct Site {
     pub overdue: Option<String>,
 }
 
-/// How far a saved change has got. A device counts if its plan has changed in that revision or since.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+/// How far a saved change has got, at the devices that it could affect. Each is named as `table/id`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Reach {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub devices: usize,
-    /// How many of them follow it, by their gateways' word.
+    /// How many of them have been seen to follow it, or are `unseen`.
     pub in_force: usize,
-    /// Those whose gateways did not answer, each as `table/id`. They may be following the plan before.
+    /// Those that have taken their new values, and have no way to show what they hold.
+    #[serde(default)]
+    pub unseen: Vec<String>,
+    /// Those that their gateways cannot write, or whose gateways did not answer. They may be following the plan before.
     pub out_of_reach: Vec<String>,
-    /// Those whose gateways have answered, and do not follow it yet.
+    /// Those that may yet follow it.
     pub on_its_way: Vec<String>,
+    /// Those that something else keeps from following it.
+    #[serde(default)]
+    pub overruled: Vec<String>,
+    /// What is known of each device in those lists.
+    #[serde(default)]
+    pub reasons: BTreeMap<String, String>,
     /// Asking again sooner brings the same answer.
     pub refresh_ms: u32,
 }

@@ -37,6 +37,9 @@ pub struct Account {
     pub gateway: Option<String>,
     /// `None` if nobody can say, if the driver could not write it, or for a state.
     pub setpoint: Option<Setpoint>,
+    /// Set if the equipment has yet to show that it has the setpoint, or shows that it has not. It says which.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed: Option<String>,
     /// Whether the output is declared `hold`, and so has no fail-safe value.
     #[serde(default)]
     pub holds: bool,

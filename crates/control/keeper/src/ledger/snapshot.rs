@@ -313,6 +313,12 @@ impl Snapshot {
         self.content.new_grids()
     }
 
+    /// The fact that this revision changed, and the keys of its rows. `None` if the keepers no longer have any of them.
+    pub fn keys_changed_by(&self, revision: Revision) -> Option<(&str, Vec<&NamedRow>)> {
+        let rows = Vec::from_iter(self.content.facts.all().into_iter().filter(|it| it.revision == revision));
+        Some((&rows.first()?.relation, rows.iter().map(|it| &it.key).collect()))
+    }
+
     /// Every row of every fact, sorted, each with those that it covers.
     pub fn facts(&self) -> Vec<FactRow> {
         let Ok((program, model)) = self.content.open() else { return Vec::new() };

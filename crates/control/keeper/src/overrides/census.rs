@@ -34,11 +34,15 @@ pub struct CountedOutput {
 }
 
 impl CensusJob {
+    pub fn is_for_all(&self) -> bool {
+        self.pieces.iter().any(|piece| piece.reach == Reach::Everywhere)
+    }
+
     /// It is empty if no such output is leased or dropped.
     pub fn run(self) -> Census {
         let Some((program, grid)) = open(&self.content) else { return Census::default() };
         let (terms, gateways, mut census) = (terms_of(&self.pieces), Gateways::of(&grid), Census::default());
-        let is_for_all = self.pieces.iter().any(|piece| piece.reach == Reach::Everywhere);
+        let is_for_all = self.is_for_all();
         let covered = BTreeSet::from_iter(members(&self.pieces).map(|(_, (_, table, id))| (table, id)));
         let set = program.relations.iter().filter(|it| it.has_setpoints()).map(|output| {
             let table = &*program.relations[output.device_table().expect("an output has devices")].name;

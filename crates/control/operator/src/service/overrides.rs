@@ -8,7 +8,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use poletop_keeper::Census;
-use poletop_plan::directive::{Confirmation, Headcount, Subject};
+use poletop_plan::directive::{Confirmation, Headcount, Roll, Subject};
 use poletop_plan::evidence::Standing;
 use poletop_plan::schedule::Uptake;
 use poletop_plan::{NodeId, SiteId};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 
 use super::auth::{Caller, Refusal, refusal};
+use super::currency::Doubt;
 use super::routes::{Api, unavailable};
 use super::worker::Input;
 use crate::api::{Answer, Confirmations, LeftRunning, Overrides};
@@ -25,6 +26,7 @@ use crate::api::{Answer, Confirmations, LeftRunning, Overrides};
 const GLANCE: Duration = Duration::from_millis(25);
 /// Each may list every device of the grid.
 const MOST_AT_ONCE: usize = 32;
+const GROWING: &str = "the last change may have brought more devices under it";
 
 #[derive(Default)]
 pub struct Headcounts {
@@ -37,7 +39,8 @@ pub struct Headcounts {
 struct Count {
     headcount: Headcount,
     ends: Instant,
-    census: OnceCell<Census>,
+    /// With why the grid model that it was taken from may be out of date.
+    census: OnceCell<(Census, Doubt)>,
     answers: Mutex<BTreeMap<NodeId, Confirmation>>,
 }
 
@@ -74,10 +77,16 @@ pub async fn confirmations(
     let unknown = || refusal(StatusCode::NOT_FOUND, "that override is not in force");
     let count = api.headcounts.join(Subject(u64::from_str_radix(&id, 16).map_err(|_| unknown())?))?;
     let begin = async || {
-        let job = api.ask(|reply| Input::Headcount(count.headcount, reply)).await?.ok_or_else(unknown)?;
-        elsewhere(|| job.run()).await
+        let ask = async || api.ask(|reply| Input::Headcount(count.headcount, reply)).await?.ok_or_else(unknown);
+        // The gateways are asked at once, but the devices are listed only when this keeper has caught up, or failed to.
+        ask().await?;
+        let (snapshot, doubt) = api.snapshot().await?;
+        let is_growing = snapshot.are_overrides_spreading;
+        let job = ask().await?;
+        let doubt = doubt.or((is_growing && !job.is_for_all()).then(|| GROWING.to_owned()));
+        elsewhere(|| (job.run(), doubt)).await
     };
-    let census = count.census.get_or_try_init(begin).await.inspect_err(|_| api.headcounts.end(&count))?;
+    let (census, _) = count.census.get_or_try_init(begin).await.inspect_err(|_| api.headcounts.end(&count))?;
     let until = wait_ms.map_or(count.ends, |ms| count.ends.min(Instant::now() + Duration::from_millis(ms.into())));
     loop {
         let is_time = Instant::now() >= until;
@@ -141,13 +150,15 @@ impl Headcounts {
 
 impl Count {
     fn summary(&self, most: usize) -> Confirmations {
-        let Census { outputs, ports } = self.census.get().expect("it has begun");
+        let (Census { outputs, ports }, doubt) = self.census.get().expect("it has begun");
         // The controller's thread must not wait for the lock.
         let answers = locked(&self.answers).clone();
         let (mut devices, mut running) = (BTreeMap::new(), vec![0; outputs.len()]);
         for (gateway, ports) in ports {
-            // A gateway that counts other devices than the grid gives it has yet to get its assignment.
-            let answer = answers.get(gateway).filter(|it| it.devices as usize + it.others.len() == ports.len());
+            let mut roll = Roll::default();
+            ports.iter().for_each(|(place, id)| roll.add(&outputs[*place].name, &outputs[*place].table, id));
+            // A gateway that speaks for other devices than the grid gives it has yet to get its assignment.
+            let answer = answers.get(gateway).filter(|it| it.ports == roll);
             let others =
                 answer.map(|it| BTreeMap::from_iter(it.others.iter().map(|(port, it)| (port.split_once('/'), *it))));
             for (place, id) in ports {
@@ -156,7 +167,7 @@ impl Count {
                     others.as_ref().map_or(Standing::Unknown, |it| *it.get(&port).unwrap_or(&Standing::Seen));
                 running[*place] += usize::from(standing == Standing::Running);
                 let worst = devices.entry((&output.table, id)).or_insert(standing);
-                *worst = std::cmp::max_by_key(*worst, standing, |&it| gravity(it));
+                *worst = worst.graver(standing);
             }
         }
         let unconfirmed = devices.iter().filter(|(_, standing)| **standing != Standing::Seen);
@@ -171,6 +182,7 @@ impl Count {
             (devices > 0).then(|| LeftRunning { output: output.name.clone(), devices, because })
         });
         Confirmations {
+            not_current: doubt.clone(),
             devices: devices.len(),
             confirmed: devices.len() - unconfirmed.count(),
             unconfirmed: standings.keys().cloned().collect(),
@@ -178,17 +190,5 @@ impl Count {
             left_running: left_running.collect(),
             is_final,
         }
-    }
-}
-
-/// A device with several outputs has the standing of the gravest.
-fn gravity(standing: Standing) -> u8 {
-    match standing {
-        Standing::Seen => 0,
-        Standing::Acknowledged => 1,
-        Standing::Sent => 2,
-        Standing::Running => 3,
-        Standing::Unknown => 4,
-        Standing::Contradicted => 5,
     }
 }

@@ -1,7 +1,7 @@
 //! Asks the gateways whether a subject is in force, for an operator who is waiting. Nothing here runs while nobody is.
 //!
 //! Each level asks the first of those below it, and the next in turn while any gateway has not confirmed. Both ends of a link
-//! have the slices, so an answer need not name its gateways, and takes about a byte for each.
+//! have the slices, so an answer need not name its gateways, and takes five bytes for each.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -197,13 +197,13 @@ impl Count {
         let Some(branch) = self.branches.get(&from).filter(|it| digest(it.gateways.keys()) == tally.list) else {
             return;
         };
-        for ((gateway, count), place) in
-            Vec::from_iter(branch.gateways.keys().copied()).into_iter().zip(&tally.counts).zip(0..)
+        for ((gateway, roll), place) in
+            Vec::from_iter(branch.gateways.keys().copied()).into_iter().zip(&tally.rolls).zip(0..)
         {
-            if let Some(devices) = count.checked_sub(1) {
+            if let Some(ports) = *roll {
                 self.note(
                     gateway,
-                    Confirmation { devices, others: tally.others.get(&place).cloned().unwrap_or_default() },
+                    Confirmation { ports, others: tally.others.get(&place).cloned().unwrap_or_default() },
                 );
             }
         }
@@ -246,11 +246,7 @@ impl Count {
         let answers = (0..).zip(self.confirmations.values()).filter_map(|(place, it)| Some((place, it.as_ref()?)));
         Tally {
             list: digest(self.confirmations.keys()),
-            counts: self
-                .confirmations
-                .values()
-                .map(|it| it.as_ref().map_or(0, |it| it.devices.saturating_add(1)))
-                .collect(),
+            rolls: self.confirmations.values().map(|it| it.as_ref().map(|it| it.ports)).collect(),
             others: answers
                 .filter(|(_, it)| !it.others.is_empty())
                 .map(|(place, it)| (place, it.others.clone()))

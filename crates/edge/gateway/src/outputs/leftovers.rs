@@ -121,6 +121,7 @@ impl Port {
 
     /// The output has been dropped or declared `hold`, so its fail-safe is kept in force only while it is overridden.
     pub(super) fn leave_alone(&mut self, out: &mut Outside) {
+        self.watch(out);
         let is_over = self.last().is_some_and(|last| last.source == Source::Lapse) && !self.bounding.is_overridden();
         if self.writer.if_vacant.take().is_some() || is_over && !std::mem::replace(&mut self.writer.is_left_alone, true)
         {

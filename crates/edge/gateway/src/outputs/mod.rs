@@ -21,6 +21,7 @@ mod returning;
 mod rights;
 mod scheduled;
 mod taking;
+mod watching;
 mod writer;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ use ports::Ports;
 use returning::Returning;
 use scheduled::Scheduled;
 pub use taking::Taken;
+use watching::Watched;
 use writer::Writer;
 
 use crate::authority::Right;
@@ -124,6 +126,8 @@ pub struct Port {
     pub overrides: Vec<Arc<Override>>,
     bounding: Bounding,
     scheduled: Scheduled,
+    /// `None` until the driver has been asked what its equipment has, under its present bounds.
+    watched: Option<Watched>,
 }
 
 /// What a port remembers of the last answer that it took.
@@ -343,6 +347,7 @@ impl Port {
             overrides: Vec::new(),
             bounding: Bounding::default(),
             scheduled: Scheduled::default(),
+            watched: None,
         }
     }
 

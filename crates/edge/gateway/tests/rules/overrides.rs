@@ -5,7 +5,7 @@ use std::sync::Arc;
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, Subject};
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, Roll, Subject};
 use poletop_plan::evidence::Evidence;
 use poletop_plan::manifest::{Era, Manifest, Named, Position, Summary, Version};
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach, Stop};
@@ -111,7 +111,15 @@ impl Rig {
 
     fn confirmation(&mut self) -> Option<(u32, usize)> {
         self.say(0, Message::Headcount(HeadcountTalk::AskGateway(Headcount { subject: Subject(1), number: 1 })));
-        self.hosts[0].confirmation.take().map(|Confirmation { devices, others }| (devices, others.len()))
+        let Confirmation { ports, others } = self.hosts[0].confirmation.take()?;
+        let mut own = Roll::default();
+        let names = std::collections::BTreeSet::from_iter(self.gateway.in_force().map(|it| (&it.output, &it.device)));
+        let mut rolls = names.into_iter().map(|(output, device)| {
+            own.add(output, &device.table, &device.id);
+            own
+        });
+        let spoken_for = rolls.position(|roll| roll == ports).map_or(0, |last| last + 1);
+        Some((spoken_for.saturating_sub(others.len()) as u32, others.len()))
     }
 }
 

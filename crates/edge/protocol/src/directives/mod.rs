@@ -16,7 +16,7 @@ use std::time::Duration;
 
 pub use peer::MOST_OFFERED;
 use peer::Peer;
-use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, SealedDirective, Subject};
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, Roll, SealedDirective, Subject};
 use poletop_plan::evidence::Standing;
 use poletop_plan::manifest::{CheckedManifest, SealedManifest};
 use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
@@ -73,9 +73,9 @@ pub enum HeadcountTalk {
 pub struct Tally {
     /// A digest of the list.
     pub list: u64,
-    /// For each gateway, one more than its confirmed devices, or 0 if it has not answered.
-    pub counts: Vec<u32>,
-    /// By place in the list, its other devices.
+    /// For each gateway, the outputs that it has spoken for, if it has answered.
+    pub rolls: Vec<Option<Roll>>,
+    /// By place in the list, those of them that have not been seen.
     pub others: BTreeMap<u32, Vec<(Arc<str>, Standing)>>,
 }
 

@@ -1,0 +1,141 @@
+//! Which devices a change to some rows of a fact is for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use poletop_keeper::Snapshot;
+use poletop_language::{Expr, HeadTerm, Model, Number, Program, RelationId, Role, Term, Type};
+use poletop_plan::{ProgramName, Revision};
+use poletop_reference::restraints;
+
+use crate::world::{Atlas, Port, SiteIndex};
+use crate::{Error, Inspector};
+
+pub struct Touched<'s> {
+    fact: &'s str,
+    /// The first cells of its rows.
+    ids: BTreeSet<&'s str>,
+    /// Set if a row can affect only the device that it names: those of the device's outputs and states that it can.
+    own_outputs: Option<BTreeSet<&'s str>>,
+    /// Whether it can end a program's claim on a device that another goes on setting, and whose plans then stay as they are.
+    may_end_a_claim: bool,
+}
+
+/// A value that the changed rows would give a device, if their program claimed it.
+pub struct Unclaimed {
+    pub program: ProgramName,
+    pub table: String,
+    pub port: Port,
+    pub site: SiteIndex,
+    pub value: Number,
+}
+
+impl<'s> Touched<'s> {
+    /// `None` if that is not known, as for a deploy.
+    pub fn by(snapshot: &'s Snapshot, atlas: &'s Atlas, revision: Revision) -> Option<Touched<'s>> {
+        let (fact, keys) = snapshot.keys_changed_by(revision)?;
+        let readers = Vec::from_iter(atlas.programs.iter().filter_map(|it| Some((it, it.relation_named(fact)?))));
+        let first = readers.first().and_then(|&(program, fact)| program.relations[fact].columns.first());
+        let ids = first.and_then(|first| keys.iter().map(|key| key.get(&first.name).map(String::as_str)).collect());
+        let each = readers.iter().map(|&(program, fact)| own_outputs(program, fact).filter(|_| ids.is_some()));
+        let own_outputs = each.collect::<Option<Vec<_>>>().map(|each| each.into_iter().flatten().collect());
+        let covers_by_it = |&(program, fact): &(&Program, RelationId)| {
+            let read = program.rules.iter().filter(|rule| rule.failsafe).flat_map(|rule| rule.reads());
+            !program.name.is_main() && program.relations_behind(read.map(|atom| atom.relation)).contains(&fact)
+        };
+        let may_end_a_claim = readers.iter().any(covers_by_it);
+        Some(Touched { fact, ids: ids.unwrap_or_default(), own_outputs, may_end_a_claim })
+    }
+
+    /// `is_replanned` if some plan of the output has changed since.
+    pub fn includes(&self, (output, device): &Port, is_replanned: bool) -> bool {
+        match &self.own_outputs {
+            Some(outputs) => outputs.contains(&**output) && self.ids.contains(&**device),
+            None => is_replanned || self.may_end_a_claim,
+        }
+    }
+}
+
+/// `None` unless each row that rests on a row of the fact carries that row's first cell, up to an output's device.
+fn own_outputs(program: &Program, fact: RelationId) -> Option<Vec<&str>> {
+    let (mut carriers, mut pending) = (BTreeMap::from([(fact, 0)]), vec![fact]);
+    while let Some(relation) = pending.pop() {
+        let readers = program.rules.iter().flat_map(|rule| rule.reads().map(move |atom| (rule, atom)));
+        for (rule, atom) in readers.filter(|(_, atom)| atom.relation == relation) {
+            let &Term::Variable(id) = atom.terms.get(carriers[&relation])? else { return None };
+            let column =
+                rule.terms.iter().position(|it| matches!(it, HeadTerm::Expr(Expr::Variable(it)) if *it == id))?;
+            let state =
+                if let Role::Commands { state } = program.relations[rule.head].role { Some(state) } else { None };
+            for head in state.into_iter().chain([rule.head]) {
+                match carriers.insert(head, column) {
+                    None => pending.push(head),
+                    Some(other) if other != column => return None,
+                    Some(_) => {}
+                }
+            }
+        }
+    }
+    let set = carriers.into_iter().map(|(id, column)| (&program.relations[id], column));
+    let set = set.filter(|(it, _)| it.has_setpoints() || it.is_state());
+    set.map(|(it, column)| (column == 0).then_some(&*it.name)).collect()
+}
+
+impl Inspector {
+    /// A row for a whole feeder may well be meant only for the devices that its program claims. But not if it turns them off.
+    pub(crate) fn unclaimed(&self, atlas: &Arc<Atlas>, touched: &Touched) -> Result<Vec<Unclaimed>, Error> {
+        let mut all = Vec::new();
+        for program in atlas.programs.iter().filter(|it| !it.name.is_main()) {
+            let Some(fact) = program.relation_named(touched.fact) else { continue };
+            let is_leased =
+                |id: &RelationId| program.relations[*id].has_setpoints() && program.relations[*id].role == Role::Plain;
+            let outputs = (0..program.relations.len()).filter(is_leased);
+            let outputs = Vec::from_iter(outputs.filter(|&id| program.relations_behind([id]).contains(&fact)));
+            let names_rows = program.relations[fact].columns.first().is_some_and(|it| matches!(it.ty, Type::Id(_)));
+            if outputs.is_empty() || !names_rows {
+                continue;
+            }
+            let world = self.world_around(atlas, program, touched.ids.iter().map(|&id| (touched.fact, vec![id])))?;
+            for output in outputs {
+                let (prepared, relation) = (&world.in_force, &program.relations[output]);
+                let is_claimed = |id: &str| prepared.with_reference(|it| it.failsafe(&relation.name, id).is_some());
+                let others = prepared.devices(output).filter(|(id, ..)| !is_claimed(id));
+                let others = BTreeMap::from_iter(others.map(|(id, site, _)| (&**id, site)));
+                if others.is_empty() {
+                    continue;
+                }
+                let mut model = Model::bind(program, &world.grid)?;
+                model.rows[fact].retain(|row| row[0].as_text().is_some_and(|id| touched.ids.contains(&**id)));
+                let held = restraints(program, model, output).into_iter().filter(|it| it.fact == touched.fact);
+                let held = held.filter(|it| touched.ids.contains(&*it.device) || it.value <= Number::ZERO);
+                all.extend(held.filter_map(|it| {
+                    let (site, table) = (*others.get(&*it.device)?, program.table_of(relation)?.to_owned());
+                    let port = (relation.name.as_str().into(), it.device.into());
+                    Some(Unclaimed { program: program.name.clone(), table, port, site, value: it.value })
+                }));
+            }
+        }
+        Ok(all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_row_touches_only_its_own_device_unless_some_rule_takes_it_further() {
+        let outputs = |rules: &str| {
+            let text = format!(
+                "table unit(id; controller) at controller. fact tag(unit) at unit. output out(unit; n: number) at unit take min.
+                failsafe out(U, 1) if unit(U, _). {rules}"
+            );
+            let program = poletop_language::check("tag.rules", &text).unwrap();
+            own_outputs(&program, program.relation_named("tag").unwrap()).map(|it| it.join(" "))
+        };
+        assert_eq!(outputs("out(U, 0) if tag(U).").as_deref(), Some("out"));
+        assert_eq!(outputs("free(C, U) if unit(U, C), not tag(U). out(U, 5) if free(_, U).").as_deref(), Some("out"));
+        assert_eq!(outputs("out(V, 0) if tag(U), unit(U, C), unit(V, C)."), None);
+        assert_eq!(outputs("tags(C, count) if tag(U), unit(U, C). out(U, N) if unit(U, C), tags(C, N)."), None);
+    }
+}
