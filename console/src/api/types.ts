@@ -48,6 +48,8 @@ export type Override = Record<"id" | "name" | "owner" | "reason" | "output", str
   Record<"at_least" | "at_most", string | null> &
   Record<"since_unix_s" | "ends_in_s", number | null> & { on: string[] };
 export type Confirmations = {
+  /** Why it may leave devices out. */
+  not_current?: string;
   devices: number;
   confirmed: number;
   unconfirmed: string[];
@@ -56,7 +58,7 @@ export type Confirmations = {
   left_running?: { output: string; devices: number; because: string }[];
 };
 /** Of a saved revision. Each device is `table/id`. */
-export type Reach = { out_of_reach: string[] };
+export type Reach = { out_of_reach: string[]; overruled?: string[]; reasons?: Record<string, string> };
 
 export type Outcome =
   | { outcome: "saved"; revision: number; warnings: string }
@@ -72,7 +74,7 @@ export type Fact = {
   operator?: string;
   covers?: Fact[];
 };
-export type Facts = { revision: number; facts: Fact[] };
+export type Facts = { not_current?: string; revision: number; facts: Fact[] };
 export type HistoryRecord = { revision: number; previous: number; unix_s: number; operator: string; what: string };
 export type History = { records: HistoryRecord[]; unnumbered?: HistoryRecord[] };
 export type Programs = { revision: number; programs: Record<string, Both<ProgramText>> };
@@ -225,6 +227,7 @@ export type Account = {
   command: Command | null;
   claim?: Claim | null;
   held_back?: HeldBack | null;
+  unconfirmed?: string;
   reason: Reason;
   readings: { input: string; device: string; site: string; values: Variable[]; age_ms: number }[];
   missing: Missing[];

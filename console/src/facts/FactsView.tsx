@@ -1,7 +1,7 @@
 import { useState } from "preact/hooks";
 import type { Fact, Facts, History, HistoryRecord } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
-import { Answered, Panel, Search, Tag, usePages } from "../parts/basics";
+import { Answered, Notice, Panel, Search, Tag, usePages } from "../parts/basics";
 import { ChangeButton } from "../parts/ChangeButton";
 import { DataTable, textColumn } from "../parts/DataTable";
 import { dateAndTime, finds, span, spell } from "../parts/format";
@@ -67,6 +67,7 @@ function FactsPanel({ revision }: { revision: number }) {
   );
   return (
     <Panel title="Facts in force" aside={<Search label="Fact or value" onInput={setSearch} />}>
+      {facts.value?.not_current && <Notice tone="alarm">Other rows may be in force: {facts.value.not_current}</Notice>}
       <Answered answer={facts}>
         {({ facts }) => (
           <DataTable<Layer>

@@ -98,6 +98,7 @@ function Explanation({ account, sentence, at }: { account: Account; sentence: st
     <div class="why">
       <p class="headline">{sentence}</p>
       <Standing account={account} />
+      {account.unconfirmed && <p class="quiet">Not confirmed at the equipment: {account.unconfirmed}.</p>}
       {held_back && <Waiting {...held_back} />}
       {others.length > 0 ? <Claims accounts={claims} /> : claim && claim.left_ms > 0 && <Winner {...claim} />}
       <p class="quiet" hidden={account.reason.kind === "dropped" || account.reason.kind === "unwritable"}>

@@ -31,8 +31,8 @@ function Counted({ id }: { id: string }) {
   const { value, error } = useAnswer<Confirmations>(path, { every, lateMs: LATE_MS });
   const at = useMemo(() => moment(Date.now()), [value]);
   if (!value) return <span class="quiet">{error ?? "Counting"}</span>;
-  const { devices, confirmed, unconfirmed, standings, left_running } = value;
-  const tone = confirmed < devices || devices === 0 ? "alarm" : error ? "warning" : "good";
+  const { not_current, devices, confirmed, unconfirmed, standings, left_running } = value;
+  const tone = confirmed < devices || devices === 0 || not_current ? "alarm" : error ? "warning" : "good";
   return (
     <div class="headcount">
       <Tag tone={tone}>
@@ -41,6 +41,7 @@ function Counted({ id }: { id: string }) {
       <span class="quiet">
         as of {at}.{error && ` Not up to date: ${error}`}
       </span>
+      {not_current && <Notice tone="alarm">This count may leave devices out: {not_current}</Notice>}
       {left_running?.map(({ output, devices, because }) => (
         <Notice tone="alarm">
           {output} is left running at {count(devices, "device")}: {withCode(because)}

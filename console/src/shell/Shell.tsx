@@ -107,9 +107,13 @@ export function Shell({ operator }: { operator: Operator }) {
 async function warnOfTheUnreached(outcome: Outcome | Error) {
   if (outcome instanceof Error || outcome.outcome !== "saved") return;
   const reach = await call<Reach>("GET", `/v1/reach/${outcome.revision}`).catch(() => undefined);
-  if (!reach?.out_of_reach.length) return;
-  const warning = `It is NOT in force at these devices, which are out of reach: ${some(reach.out_of_reach, 20)}`;
-  return { ...outcome, warnings: outcome.warnings + warning };
+  const [unreached, overruled] = [reach?.out_of_reach ?? [], reach?.overruled ?? []];
+  const reasons = overruled.map((it) => `${it} (${reach?.reasons?.[it]})`);
+  const warnings = [
+    unreached.length > 0 && `It is NOT in force at these devices, which are out of reach: ${some(unreached, 20)}`,
+    overruled.length > 0 && `It does NOT hold these devices: ${some(reasons, 5)}`,
+  ].filter(Boolean);
+  if (warnings.length > 0) return { ...outcome, warnings: outcome.warnings + warnings.join("\n") };
 }
 
 function View({ view, path, isDeployed }: { view: string; path: string[]; isDeployed: boolean }) {

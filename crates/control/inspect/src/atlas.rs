@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use poletop_controller::inspect::{Checkup, Reply, SiteSurvey, Survey};
 use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
@@ -18,6 +19,8 @@ use crate::scope::Position;
 
 /// In inputs and outputs.
 const LARGE_GATEWAY: usize = 50;
+/// For so long after a deploy is saved, the plan before may still renew leases. A site is overdue after that.
+const CHANGE_OF_PLAN: Duration = Duration::from_secs(10);
 
 /// An index into [`Atlas::sites`], and a row of `controller.csv`.
 pub type SiteIndex = usize;
@@ -48,6 +51,8 @@ pub struct Atlas {
     topology: OnceLock<Result<Topology, Diagnostics>>,
     snapshot: Option<Snapshot>,
     unwritable: OnceLock<FxHashSet<Port>>,
+    /// By output, when the last long lease ends that a program which has been replaced may have left.
+    bequests: OnceLock<FxHashMap<String, SystemTime>>,
     /// The outputs that were set earlier, and that nothing writes now, if only at some devices.
     pub dropped: Vec<Arc<DroppedOutput>>,
 }
@@ -244,6 +249,7 @@ impl Atlas {
             topology: OnceLock::new(),
             snapshot: None,
             unwritable: OnceLock::new(),
+            bequests: OnceLock::new(),
             dropped: Vec::new(),
         }
     }
@@ -284,6 +290,23 @@ impl Atlas {
     ) -> impl Iterator<Item = (SiteIndex, &Gateway, &Output)> {
         let gateways = sites.into_iter().flat_map(|at| self.sites[at].gateways().iter().map(move |it| (at, it)));
         gateways.flat_map(|(site, gateway)| gateway.outputs.iter().map(move |output| (site, gateway, output)))
+    }
+
+    /// Whether a gateway that is cut off may still hold this output under the long lease of a program that has been replaced.
+    pub fn may_have_an_old_lease(&self, output: &str) -> bool {
+        let find = || {
+            let mut ends = FxHashMap::<_, SystemTime>::default();
+            for (text, unix_s) in self.snapshot.iter().flat_map(Snapshot::replaced_programs) {
+                let Some(program) = text.checked().ok().filter(|it| it.timing.is_long()) else { continue };
+                let end =
+                    SystemTime::UNIX_EPOCH + Duration::from_secs(unix_s) + CHANGE_OF_PLAN + program.timing.lease();
+                for output in program.relations.iter().filter(|it| it.has_setpoints()) {
+                    ends.entry(output.name.clone()).and_modify(|it| *it = end.max(*it)).or_insert(end);
+                }
+            }
+            ends
+        };
+        self.bequests.get_or_init(find).get(output).is_some_and(|&end| SystemTime::now() < end)
     }
 
     /// That of the output's device.

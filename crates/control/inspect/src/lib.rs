@@ -59,6 +59,9 @@ use crate::post::Post;
 use crate::survey::Surveys;
 use crate::world::{Atlas, World};
 
+const ALL_IS_LOST: &str = "the keepers have lost their saved changes, and do not know the programs and facts that the grid \
+    still follows\nhelp: restore a backup with `poletop restore`. A deploy would lift every fact, such as a crew's tag";
+
 pub struct Inspector {
     post: Post,
     surveys: Surveys,
@@ -107,6 +110,9 @@ impl Inspector {
         let mut known = lock(&self.atlas);
         if let Some(atlas) = known.as_ref().filter(|it| it.copy == snapshot.copy && it.revision >= snapshot.revision) {
             return Ok(atlas.clone());
+        }
+        if snapshot.has_lost_changes && snapshot.deploys().next().is_none() {
+            return Err(Error::Refused(ALL_IS_LOST.to_owned()));
         }
         let atlas = Atlas::prepare(snapshot, known.as_deref())?;
         Ok(known.insert(Arc::new(atlas)).clone())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::Bounds;
-use poletop_language::Number;
+use poletop_language::{Number, Program};
 use poletop_plan::overrides::{Allowed, Override, bounds_of};
 use poletop_plan::{Command, DeviceName, Label, OutputKind};
 use poletop_protocol::report::{self, OutputReport, Report};
@@ -74,7 +74,10 @@ impl Output {
         // Only its gateway knows a fail-safe that a schedule or a state bounds.
         let known = self.failsafe().filter(|_| !world.outputs_with_own_bounds.contains(&*self.port.0));
         let is_long = |claim: &Output| world.programs.named(&claim.program).is_some_and(|it| it.timing.is_long());
-        let failsafe = known.filter(|_| !self.claims().any(is_long)).map(|failsafe| bounds.bound(failsafe).to_f64());
+        let may_stand = || self.claims().any(is_long) || world.may_have_an_old_lease(&self.port.0);
+        let failsafe = known
+            .filter(|_| reported.is_none_or(|it| it.written.is_none()) && !may_stand())
+            .map(|failsafe| bounds.bound(failsafe).to_f64());
         let (revision, is_reported) = (self.latest_revision().0, reported.is_some());
         let mut standing =
             Standing { value: failsafe, number: None, source: Source::Presumed, version: 0, revision, is_reported };
@@ -142,7 +145,7 @@ impl Picture<'_> {
     }
 
     /// An override or its lift moves a dropped output, but only while its gateway remembers it. So without that gateway's word, one
-    /// whose fail-safe an override forbids has no known value.
+    /// has no known value if an override forbids its fail-safe, or if a long lease may still be running.
     pub fn dropped(&self, index: SiteIndex) -> Vec<(&Port, Standing)> {
         let site = &self.world.sites[index];
         let surveys = self.surveys_at(index).filter(|_| !site.dropped.is_empty());
@@ -152,6 +155,10 @@ impl Picture<'_> {
         let value = |(name, id): &Port, failsafe: f64| {
             if let Some(reported) = reported.get(&(name, id)) {
                 return reported.written.filter(|_| reported.failure.is_none()).map(|it| it.value.to_f64());
+            }
+            let is_long = |it: &Program| it.timing.is_long() && it.output(name).is_some();
+            if self.world.programs.iter().any(is_long) || self.world.may_have_an_old_lease(name) {
+                return None;
             }
             let output = self.world.dropped.iter().find(|it| it.name == **name)?;
             let device = DeviceName { table: output.table.as_str().into(), id: id.clone() };

@@ -68,7 +68,7 @@ pub use overrides::{Census, CensusJob, CoverJob, Covered, HOW_TO_OVERRULE, Overr
 use poletop_controller::Instant;
 use poletop_plan::{Contact, Memory, NodeId, Revision, SealedSlice};
 use raft::RawNode;
-pub use status::{CommandInDoubt, Compiling, Deployed, Held, ProgramStatus, Role, SeatStatus, Status};
+pub use status::{CommandInDoubt, Compiling, Deployed, Held, ProgramStatus, Role, SeatStatus, Status, is_of_a_loss};
 pub use text::{printable, shortened};
 pub use undone_since::UNDONE;
 

@@ -190,6 +190,11 @@ impl std::fmt::Display for Role {
     }
 }
 
+/// Whether one of a [`Status`]'s alarms says that something which was saved has been lost.
+pub fn is_of_a_loss(alarm: &str) -> bool {
+    alarm.to_lowercase().contains("have been lost")
+}
+
 impl Keeper {
     pub fn role(&self) -> Role {
         match Role::of(&self.standing(self.me)) {

@@ -45,6 +45,9 @@ impl SignedChange {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Facts {
+    /// Set if other rows may be in force. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub revision: u64,
     pub facts: Vec<FactRow>,
 }

@@ -7,7 +7,7 @@ mod service;
 pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, age_of, default_profile, escape, new_request_id};
 pub use poletop_keeper::{
     Backup, Change, HISTORY_RECORDS, HOW_TO_OVERRULE, ProgramText, RetiredKeys, Role, Status, UNDONE,
-    check_central_run, printable, spell,
+    check_central_run, is_of_a_loss, printable, spell,
 };
 pub use poletop_plan::overrides::spell_bounds;
 #[doc(hidden)]

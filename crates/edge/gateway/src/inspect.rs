@@ -12,7 +12,7 @@ use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{
     DISTRUSTED_CLOCK, FAILING_DISK, GatewayStep, LACKS_A_PART, LONGEST_REST, LOST_SAVE, Obeyed, OutputReport, Query,
-    REPLY_BYTES_PER_S, Reading, Report, Trouble, TroubleKind, Written,
+    REPLY_BYTES_PER_S, RUNS_THOUGH_OFF, Reading, Report, Trouble, TroubleKind, Written,
 };
 
 use crate::outputs::Port;
@@ -130,14 +130,17 @@ impl Gateway {
         let is_exceeded = |port: &&Port| {
             port.is_leased() && self.inspection.exceeded.contains(&(port.device.clone(), port.name.clone()))
         };
-        let excess =
-            Trouble { why: "it goes on producing more than its limit".into(), kind: TroubleKind::OverItsLimit };
+        let excess = |port: &Port| {
+            let is_off = port.last().is_some_and(|last| last.value <= Number::ZERO);
+            let why = if is_off { RUNS_THOUGH_OFF } else { "it goes on producing more than its limit" };
+            Trouble { why: why.into(), kind: TroubleKind::OverItsLimit }
+        };
         let exceeded = self.devices.outputs.ports().iter().filter(is_exceeded);
         let disk = self.devices.outputs.ports().iter().filter(|_| self.inspection.is_disk_failing);
         let disk = BTreeMap::from_iter(
             disk.map(|port| (port.device.clone(), Trouble { why: FAILING_DISK.into(), kind: TroubleKind::Unread })),
         );
-        troubles.into_iter().chain(disk).chain(exceeded.map(|port| (port.device.clone(), excess.clone()))).collect()
+        troubles.into_iter().chain(disk).chain(exceeded.map(|port| (port.device.clone(), excess(port)))).collect()
     }
 
     /// How many outputs of the assignment have their fail-safe.

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::vocabulary::{AVAILABLE_KW, POWER};
+use poletop_plan::vocabulary::{AVAILABLE_KW, POWER, VOLTAGE};
 use poletop_plan::{DeviceName, Duty, Input, Ranges, Snug, Timing};
 use poletop_protocol::history::{Cause, InputName, InputSummary};
 use poletop_protocol::leaf::Values;
@@ -23,7 +23,7 @@ use crate::shelf_life::ShelfLife;
 use crate::tally::{Declared, InputTally};
 use crate::withheld::Limit;
 
-/// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
+/// Of those that the assignment does not read, which are for the history. Alarms rest on powers and voltages, so those have more room.
 const MOST_SENSORS: usize = 1_024;
 /// A sensor is too slow if two of its readings have run out within this long, or within three times the age that they reach.
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(30);
@@ -56,6 +56,9 @@ pub struct Sensors {
     sensors: Vec<Sensor>,
     /// [`MOST_SENSORS`], unless the driver needs no bound.
     pub room: usize,
+    /// How many of the sensors the newest assignment does not read, and how many outputs it has.
+    unread: usize,
+    outputs: usize,
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
     /// The inputs of the newest assignment. One that has a range comes with its columns and their ranges.
     assigned: FxHashMap<(DeviceName, Arc<str>), Declared>,
@@ -113,6 +116,8 @@ impl Sensors {
         Sensors {
             sensors: Vec::new(),
             room: MOST_SENSORS,
+            unread: 0,
+            outputs: 0,
             ids: FxHashMap::default(),
             assigned: FxHashMap::default(),
             shelf_lives: FxHashMap::default(),
@@ -130,12 +135,14 @@ impl Sensors {
     pub fn follow(&mut self, duties: &[Duty], now: Instant) {
         self.follow_shelf_lives(duties);
         let inputs = duties.iter().flat_map(|duty| duty.inputs.iter());
-        let listening_since = if self.sensors.len() < self.room { self.started } else { now };
+        let listening_since = if self.unread < self.room { self.started } else { now };
         let until = listening_since + SLOW_READING_LIFE;
         let keys = inputs.map(|input| (input.device.clone(), input.known_name().clone()));
         self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
         self.settled = self.settled.max(until);
         self.assigned = self.first_due.keys().map(|key| (key.clone(), None)).collect();
+        self.unread = self.ids.keys().filter(|key| !self.assigned.contains_key(key)).count();
+        self.outputs = duties.iter().map(|duty| duty.outputs.len()).sum();
         self.sensors.iter_mut().for_each(|sensor| sensor.tally.declare(None));
     }
 
@@ -202,7 +209,12 @@ impl Sensors {
 
     pub fn has_room_for(&self, device: &DeviceName, input: &Arc<str>) -> bool {
         let is_wanted = |key| self.ids.contains_key(&key) || self.assigned.contains_key(&key);
-        self.sensors.len() < self.room || is_wanted((device.clone(), input.clone()))
+        let more = match &**input {
+            VOLTAGE => 2 * self.outputs + 2 * MOST_SENSORS,
+            POWER => self.outputs + MOST_SENSORS,
+            _ => 0,
+        };
+        self.unread < self.room.saturating_add(more) || is_wanted((device.clone(), input.clone()))
     }
 
     pub fn let_stand_in(&mut self, id: SensorId) {
@@ -219,6 +231,7 @@ impl Sensors {
             Some(sensor) if sensor.is_offered && sensor.columns == *columns => return id,
             Some(sensor) => (sensor.columns, sensor.sample, sensor.is_offered) = (columns.clone(), None, true),
             None => {
+                self.unread += usize::from(!self.assigned.contains_key(&(device.clone(), input.clone())));
                 self.sensors.push_snug(Sensor {
                     columns: columns.clone(),
                     sample: None,

@@ -27,6 +27,8 @@ pub const LOST_SAVE: &str = "its gateway follows a save of a schedule that the k
 pub const LACKS_A_PART: &str = "its gateway cannot get a plan, an override or a schedule that has been saved, and so follows no later change that would raise an output";
 /// Its hosts say this, since it may not hear a question.
 pub const LACKS_ITS_PLAN: &str = "its gateway is heard but has not taken the newest plan, and may be unable to receive";
+/// Of a device that is over a limit of 0, as under a stop or a tag.
+pub const RUNS_THOUGH_OFF: &str = "it goes on producing more than its limit of 0";
 pub const FAILING_DISK: &str = "its gateway cannot write to its disk, which has its `kept` states and its overrides";
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].

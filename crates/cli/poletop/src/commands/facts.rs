@@ -18,9 +18,13 @@ impl Facts {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut answer = self.cluster.client()?.facts()?;
         answer.facts.retain(|row| self.fact.as_ref().is_none_or(|fact| *fact == row.relation));
-        self.cluster.print(&answer, |answer| match &answer.facts[..] {
-            [] => vec![format!("No rows at revision {}", answer.revision)],
-            facts => facts.iter().flat_map(lines).collect(),
+        self.cluster.print(&answer, |answer| {
+            let rows = match &answer.facts[..] {
+                [] if answer.not_current.is_some() => vec!["Which rows are in force is NOT KNOWN".to_owned()],
+                [] => vec![format!("No rows at revision {}", answer.revision)],
+                facts => facts.iter().flat_map(lines).collect(),
+            };
+            super::watch::warning(&answer.not_current).into_iter().chain(rows).collect()
         })?;
         Ok(ExitCode::SUCCESS)
     }

@@ -10,7 +10,7 @@ use poletop_inspect::{Prepared, full_name};
 use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 use poletop_plan::vocabulary::{BUS, VOLTAGE};
-use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN};
+use poletop_protocol::report::{DISTRUSTED_CLOCK, FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN, RUNS_THOUGH_OFF};
 use rayon::prelude::*;
 
 use super::{Phases, Unread};
@@ -177,7 +177,8 @@ impl Findings {
         }
         // Each keeper has its own list, which begins afresh when it starts.
         for alarm in &status.alarms {
-            self.add(&["keeper", alarm], Priority::Low, None, 0, alarm.clone());
+            let priority = if poletop_operator::is_of_a_loss(alarm) { Priority::High } else { Priority::Low };
+            self.add(&["keeper", alarm], priority, None, 0, alarm.clone());
         }
     }
 
@@ -269,7 +270,9 @@ impl Findings {
                 let message = format!(
                     "Inverter {inverter}{on} ignores its setpoint: it produces {kw:.2} kW under a limit of {limit:.2}."
                 );
-                self.add(&["ignoring", inverter], Priority::Low, feeder, SETTLING_MS, message);
+                // It is meant to be off, as under a stop or a tag.
+                let priority = if *limit <= 0.0 { Priority::High } else { Priority::Low };
+                self.add(&["ignoring", inverter], priority, feeder, SETTLING_MS, message);
             }
             figures.unmetered.iter().for_each(|inverter| self.cannot_see(&["ignoring", inverter]));
             let ceiling = deployed.ceiling_pu(name);
@@ -302,7 +305,7 @@ impl Findings {
             let (device, feeder) = (&trouble.device, deployed.place(&trouble.table, &trouble.device).feeder.as_deref());
             self.add(
                 &["ignoring", device],
-                Priority::Low,
+                if trouble.why == RUNS_THOUGH_OFF { Priority::High } else { Priority::Low },
                 feeder,
                 0,
                 format!("{device} ignores its setpoint: {}.", trouble.why),

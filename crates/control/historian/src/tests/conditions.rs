@@ -140,3 +140,17 @@ fn an_inverter_that_cannot_be_written_stays_an_alarm_while_its_gateway_is_silent
         });
     assert_eq!(is_active, [false, true, true, false]);
 }
+
+#[test]
+fn a_loss_and_an_inverter_that_will_not_stop_are_grave() {
+    let readings = vec![table("power", "inverter,kw", &["f1i0,5", "f1i1,5"])];
+    let devices = devices(readings, vec![table("limit", "inverter,kw,source", &["f1i0,0,override", "f1i1,2,rule"])]);
+    let mut findings = findings_of(&village(), &devices);
+    let status = json!({
+        "name": "a", "role": "leader", "leader": "a", "revision": 1, "revoked": [], "revoked_operators": [], "compiling": [],
+        "held": [], "keepers": [], "alarms": ["SAVED CHANGES HAVE BEEN LOST: more than one keeper", "keeper b: it cannot compile"],
+    });
+    findings.of_keepers(Ok(&serde_json::from_value(status).unwrap()));
+    let are_high = findings.present.iter().map(|(it, _)| it.priority == crate::api::Priority::High);
+    assert_eq!(Vec::from_iter(are_high), [true, false, true, false]);
+}

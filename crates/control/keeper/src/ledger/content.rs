@@ -383,7 +383,8 @@ impl Content {
     }
 
     fn grid(&self) -> Result<Grid, Diagnostics> {
-        let help = "begin with `poletop deploy PROGRAM --grid DIR`";
+        let help =
+            "begin with `poletop deploy PROGRAM --grid DIR`, unless `poletop status` says that changes were lost";
         self.model()
             .ok_or_else(|| Diagnostic::error("the keepers have no program and grid model yet").help(help))?
             .grid()

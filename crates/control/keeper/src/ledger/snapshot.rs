@@ -39,6 +39,9 @@ pub struct Snapshot {
     /// Whether they may yet have to cover devices that the last deploy or switching has brought to their rows.
     #[serde(default)]
     pub are_overrides_spreading: bool,
+    /// When each program's deploys were saved, by the leader's calendar, as far as the history still has them.
+    #[serde(default)]
+    deployed_unix_s: Vec<(Revision, u64)>,
     /// The records of overrides and lifts that are saved, and get their revisions once a compile has ended.
     #[serde(skip)]
     pub unnumbered: Vec<Record>,
@@ -130,7 +133,12 @@ impl Record {
 impl Ledger {
     pub fn snapshot(&self, time: Duration, due: Revision, copy: u64) -> Snapshot {
         let (history, certificates) = (self.history.clone(), self.certificates.clone());
+        let dated = |(_, edition): (_, &Edition)| {
+            let at = history.binary_search_by_key(&edition.revision.0, |line| line.record.revision).ok()?;
+            Some((edition.revision, history[at].record.unix_s))
+        };
         Snapshot {
+            deployed_unix_s: self.content.programs.editions().into_iter().filter_map(dated).collect(),
             revision: self.revision,
             due,
             copy,
@@ -157,6 +165,15 @@ impl Snapshot {
 
     pub fn programs(&self) -> &Catalogue {
         &self.content.programs
+    }
+
+    /// Each program that a deploy has replaced or removed, with when that was, in seconds since 1970.
+    pub fn replaced_programs(&self) -> impl Iterator<Item = (&ProgramText, u64)> {
+        self.programs().editions().into_iter().filter_map(|(name, old)| {
+            let next = self.programs().editions_of(name).iter().find(|it| it.revision > old.revision)?;
+            let &(_, unix_s) = self.deployed_unix_s.iter().find(|(revision, _)| *revision == next.revision)?;
+            Some((&**old.text.as_ref()?, unix_s))
+        })
     }
 
     /// `main`, or else the only one.
@@ -226,6 +243,7 @@ impl Snapshot {
             content: Arc::new(content),
             overrides: self.overrides.clone(),
             unnumbered: Vec::new(),
+            deployed_unix_s: Vec::new(),
             schedules: self.schedules.clone(),
             history,
             certificates,

@@ -57,8 +57,7 @@ impl Keeper {
                 Answer::Saved { revision, warnings: LIFTED_SINCE.to_owned() }
             }
             Answer::Saved { revision, .. } => {
-                let warnings =
-                    crate::undone_since::warning(&self.ledger().content, change, poletop_plan::Revision(revision));
+                let warnings = crate::undone_since::warning(self.ledger(), change, poletop_plan::Revision(revision));
                 Answer::Saved { revision, warnings }
             }
             answer => answer,

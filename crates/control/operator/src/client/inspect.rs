@@ -159,9 +159,16 @@ impl Client {
             while Instant::now() < deadline {
                 let Some(place) = self.find_any_keeper(deadline, &mut error).await else { continue };
                 let keeper = &self.listed().keepers[place];
-                match call().make(keeper, &self.profile.credentials, deadline - Instant::now()).await {
+                let asked = Instant::now();
+                match call().make(keeper, &self.profile.credentials, deadline - asked).await {
                     Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
-                    Ok((_, body)) if self.moves_on(place, &body, deadline).await => continue,
+                    // An answer that outlasts each search would otherwise be asked for again and again.
+                    Ok((_, body))
+                        if self.moves_on(place, &body, deadline).await
+                            && (self.remembered() != Some(place) || asked.elapsed() < SEARCH_AFTER) =>
+                    {
+                        continue;
+                    }
                     Ok((code, body)) => {
                         let reason = || match serde_json::from_slice(&body) {
                             Ok(Answer::Refused { reason }) => reason,

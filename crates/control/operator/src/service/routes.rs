@@ -132,7 +132,12 @@ async fn saved(State(api): State<Api>, _: Caller, Path(id): Path<String>) -> Res
 /// Every row of every fact.
 #[utoipa::path(get, path = "/v1/facts", responses((status = 200, body = Facts), (status = 503, body = Answer)))]
 async fn facts(State(api): State<Api>, _: Caller) -> Result<Json<Facts>, Refusal> {
-    api.read(|now| Facts { revision: now.revision.0, facts: now.facts() }).await
+    api.read(|now| Facts {
+        not_current: currency::doubt_after_a_loss(&now),
+        revision: now.revision.0,
+        facts: now.facts(),
+    })
+    .await
 }
 
 /// The audit trail: who changed what, with their signatures.

@@ -302,6 +302,7 @@ fn a_status_with_another_value_stands_until_the_next_and_a_flicker_hides_none() 
     let (folder, mut gateway) = start();
     gateway.drivers.write(command("a", "limit", 0.0, LONG, false));
     let mut client = Client::offering(&folder, "d/a");
+    client.receive();
     client.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 1}));
     gateway.await_status("a limit", "unsupported: its client reads it back as 1");
     gateway.drivers.write(rule("a", "limit", 2.0, LONG));

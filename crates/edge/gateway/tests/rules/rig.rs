@@ -276,7 +276,9 @@ impl Rig {
                 (self.must_not_raise, self.only_ends_a_lease) = (true, only_ends_a_lease);
             }
             Action::Watch { device, output } if self.takes_writes => {
-                self.gateway.handle_evidence(&device, &output, Evidence::seen(self.last().version, self.last().value));
+                if let Some((_, last)) = self.writes.last() {
+                    self.gateway.handle_evidence(&device, &output, Evidence::seen(last.version, last.value));
+                }
             }
             Action::Write(write) | Action::EndLease { write, .. } => {
                 (self.must_not_raise, self.only_ends_a_lease) = (false, only_ends_a_lease);

@@ -701,7 +701,7 @@ fn inputs_that_no_program_reads_are_bounded_and_crowd_out_none_that_one_does() {
     let mut rig = Rig::new(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(1, []) });
     let mut is_taken = |name: &str| rig.gateway.sensor(&device(), &name.into(), &["kw".into()].into()).is_some();
     assert_eq!((0..5_000).filter(|number| is_taken(&format!("junk{number}"))).count(), 1_024);
-    assert!(is_taken("power") && is_taken("junk0"));
+    assert!(is_taken("power") && is_taken("junk0") && is_taken("voltage"));
 }
 
 #[test]
