@@ -107,11 +107,12 @@ impl Inspector {
                 let mut model = Model::bind(program, &world.grid)?;
                 model.rows[fact].retain(|row| row[0].as_text().is_some_and(|id| touched.ids.contains(&**id)));
                 let held = restraints(program, model, output).into_iter().filter(|it| it.fact == touched.fact);
-                let held = held.filter(|it| touched.ids.contains(&*it.device) || it.value <= Number::ZERO);
-                all.extend(held.filter_map(|it| {
-                    let (site, table) = (*others.get(&*it.device)?, program.table_of(relation)?.to_owned());
-                    let port = (relation.name.as_str().into(), it.device.into());
-                    Some(Unclaimed { program: program.name.clone(), table, port, site, value: it.value })
+                let held = held.filter_map(|it| it.held.and_then(|held| Some((held.device, held.most?))));
+                let held = held.filter(|(device, most)| touched.ids.contains(&**device) || *most <= Number::ZERO);
+                all.extend(held.filter_map(|(device, value)| {
+                    let (site, table) = (*others.get(&*device)?, program.table_of(relation)?.to_owned());
+                    let port = (relation.name.as_str().into(), device.into());
+                    Some(Unclaimed { program: program.name.clone(), table, port, site, value })
                 }));
             }
         }
