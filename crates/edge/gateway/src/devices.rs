@@ -6,6 +6,7 @@ use poletop_plan::{Assignment, Input, Revision, Timing};
 use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
 use poletop_protocol::order::LogicalClock;
+use poletop_protocol::report::is_clock;
 
 use crate::Instant;
 use crate::kept_rows::Rows;
@@ -86,7 +87,7 @@ impl Devices {
         now: Instant,
     ) -> Option<(Reading, Values)> {
         *sensor = sensor.or_else(|| self.sensors.find(input));
-        match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
+        match sensor.filter(|&sensor| self.counts(sensor, input, as_of, now)) {
             Some(sensor) => {
                 self.sensors.read(sensor, (input, timing), now).map(|(taken, it)| (Reading { taken, own: None }, it))
             }
@@ -103,7 +104,7 @@ impl Devices {
         as_of: Revision,
         now: Instant,
     ) -> Vec<Stay> {
-        let mut stays = match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
+        let mut stays = match sensor.filter(|&sensor| self.counts(sensor, input, as_of, now)) {
             Some(sensor) => self.sensors.read_recent(sensor, (input, timing), now),
             None if input.is_scheduled => self.timetables.read_recent(input, now),
             None if self.states.has(input, as_of) => self.states.read_recent(input, as_of, now),
@@ -118,16 +119,18 @@ impl Devices {
 
     /// The row of a schedule or a state that bounds fail-safes. A simulation may play a state back, as it does a reading.
     pub fn read_bound(&self, (input, timing): (&Input, Timing), as_of: Revision, now: Instant) -> Option<Values> {
-        match self.sensors.find(input).filter(|&sensor| self.counts(sensor, input, as_of)) {
+        match self.sensors.find(input).filter(|&sensor| self.counts(sensor, input, as_of, now)) {
             _ if input.is_scheduled => self.timetables.read(input),
             Some(sensor) => self.sensors.read(sensor, (input, timing), now).map(|(_, values)| values),
             None => self.states.standing(input, as_of),
         }
     }
 
-    /// Whether the input is to be read from this sensor.
-    fn counts(&self, sensor: SensorId, input: &Input, as_of: Revision) -> bool {
-        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !self.is_own(input, as_of))
+    /// Whether the input is to be read from this sensor. One that is silent hides no clock.
+    fn counts(&self, sensor: SensorId, input: &Input, as_of: Revision, now: Instant) -> bool {
+        let is_the_gateways =
+            || self.is_own(input, as_of) || is_clock(input.known_name()) && self.sensors.lacks(input, now);
+        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !is_the_gateways())
     }
 
     /// States and clocks have no samples, so they are noted whenever they may have changed.

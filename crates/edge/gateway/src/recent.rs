@@ -12,6 +12,9 @@ use poletop_protocol::timing::REMEMBERED;
 
 use crate::Instant;
 
+/// So many rows are kept however they are spaced.
+const ROOM: usize = 3 * (REMEMBERED.as_millis() / THREE_MOMENTS.as_millis()) as usize;
+
 pub type Columns = Arc<[Arc<str>]>;
 
 /// As `==`, which reads every name even of one and the same list.
@@ -27,14 +30,30 @@ pub type Stay = (Instant, Option<Values>);
 pub struct Recent(VecDeque<(Instant, Option<(Columns, Values)>)>);
 
 impl Recent {
-    /// Every sample is kept, up to 25 a second. Of more, the least and the greatest are.
+    /// Every sample is kept, even of a burst that has waited through a pause, up to 25 a second over the whole past. Of more, the least
+    /// and the greatest of each column are.
     pub fn note(&mut self, since: Instant, columns: &Columns, values: Option<Values>) {
-        self.note_three_in(THREE_MOMENTS, since, columns, values);
+        if self.add(since, columns, values) && self.0.len() > ROOM {
+            self.thin(THREE_MOMENTS);
+        }
     }
 
     /// For a state, which has another row whenever it is looked at while a rate moves it.
     pub fn note_coarsely(&mut self, since: Instant, columns: &Columns, values: Option<Values>) {
-        self.note_three_in(TOGETHER * 3 / 2, since, columns, values);
+        if self.add(since, columns, values) {
+            self.thin(TOGETHER * 3 / 2);
+        }
+    }
+
+    /// If more than three rows are within so long of the newest, drops one that tells nothing more than the others.
+    fn thin(&mut self, span: Duration) {
+        let newest = self.0.len() - 1;
+        let first = self.0.partition_point(|(since, _)| self.0[newest].0 - *since >= span);
+        if newest - first >= 3
+            && let Some(least_telling) = (first..newest).rfind(|&at| !self.stands_out(at, first))
+        {
+            self.0.remove(least_telling);
+        }
     }
 
     /// Whether that row is beyond all the others from `first` on in some column, or is alone in being missing.
@@ -48,7 +67,8 @@ impl Recent {
         values.iter().enumerate().any(is_beyond)
     }
 
-    fn note_three_in(&mut self, span: Duration, since: Instant, columns: &Columns, values: Option<Values>) {
+    /// False if it only repeats the last.
+    fn add(&mut self, since: Instant, columns: &Columns, values: Option<Values>) -> bool {
         // Those were dated in the future.
         while self.0.back().is_some_and(|(later, _)| *later > since) {
             self.0.pop_back();
@@ -58,16 +78,13 @@ impl Recent {
             None => values.is_none(),
         };
         if self.0.back().is_some_and(is_a_repeat) {
-            return;
+            return false;
         }
         self.0.push_back((since, values.map(|values| (columns.clone(), values))));
-        if let Some(first) = self.0.len().checked_sub(4).filter(|&first| since - self.0[first].0 < span) {
-            let least_telling = (first..first + 3).rfind(|&at| !self.stands_out(at, first)).unwrap_or(first + 2);
-            self.0.remove(least_telling);
-        }
         while self.0.get(1).is_some_and(|(next, _)| *next <= since - REMEMBERED) {
             self.0.pop_front();
         }
+        true
     }
 
     /// Newest first, and only these columns. It is missing wherever it lacks one.
@@ -96,6 +113,31 @@ mod tests {
             recent.note(Instant(sample * 50_000), &columns, Some([Number::from_f64(sample as f64)][..].into()));
         }
         assert!(recent.read(&columns, Instant(1_000_000)).len() == 20, "a sample was left out");
+    }
+
+    #[test]
+    fn every_sample_of_a_burst_is_kept() {
+        let (mut recent, columns) = (Recent::default(), Columns::from(["x".into()]));
+        for sample in 0..9 {
+            recent.note(Instant(sample), &columns, Some([Number::from_f64(sample as f64)][..].into()));
+        }
+        assert_eq!(recent.read(&columns, Instant(1_000)).len(), 9);
+    }
+
+    #[test]
+    fn a_peak_in_one_column_is_kept_whatever_another_does() {
+        let columns = Columns::from(["x".into(), "y".into()]);
+        for odd_one in 3_000..3_130 {
+            let mut recent = Recent::default();
+            for sample in 0..4_000 {
+                let x = if sample == odd_one { 200 } else { sample * sample % 101 };
+                let values = [x, sample * sample % 97].map(|it| Number::from_f64(it as f64));
+                recent.note(Instant(sample * 1_000), &columns, Some(values[..].into()));
+            }
+            let stays = recent.read(&columns[..1], Instant(4_000_000));
+            assert!(stays.iter().any(|(_, values)| values.as_deref() == Some(&[Number::from_f64(200.0)][..])));
+            assert!(stays.len() < 3 * ROOM);
+        }
     }
 
     #[test]

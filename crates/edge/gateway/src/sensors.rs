@@ -14,7 +14,7 @@ use poletop_plan::{DeviceName, Duty, Input, Ranges, Snug, Timing};
 use poletop_protocol::history::{Cause, InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
-use poletop_protocol::timing::{PATIENCE, READING_LIFE, SLOW_READING_LIFE, reading_life};
+use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
@@ -288,8 +288,8 @@ impl Sensors {
         let is_first = sensor.sampled == Instant::LONG_AGO;
         let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
         sensor.tally.add(taken, expired, &sensor.columns, values);
-        // Samples that have waited through a pause leave no gap, unless the gateway has run and found one.
-        let was_missed = expired.max(sensor.awaited_until) <= now || taken - sensor.sampled >= PATIENCE;
+        // Samples that have waited through a pause leave no gap, unless none was taken meanwhile, or the gateway has run and found one.
+        let was_missed = expired.max(sensor.awaited_until) <= now || expired <= taken;
         if expired < arrived && was_missed {
             sensor.recent.note(expired.max(sensor.arrived), &sensor.columns, None);
         }

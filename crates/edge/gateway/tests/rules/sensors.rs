@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use poletop_gateway::Calendar;
 use poletop_number::Number;
 use poletop_plan::{Input, TreeName};
 use poletop_protocol::leaf::split_readings;
@@ -105,6 +106,32 @@ fn a_gateway_that_wakes_from_a_pause_reports_no_gap_before_it_has_listened() {
         }
         rig.wait(if has_gone_on { TICK * 3 } else { TICK * 9 });
         assert_eq!(shows_a_gap(&rig), !has_gone_on);
+    }
+}
+
+/// Nobody has polled it during the pause, so nobody can say what it was.
+#[test]
+fn a_pause_in_which_no_sample_is_taken_is_a_gap() {
+    let mut rig = with_a_meter();
+    for _ in 0..10 {
+        rig.wait(TICK);
+        sample(&mut rig, Duration::ZERO, 4.0);
+    }
+    rig.pause(TICK * 8);
+    sample(&mut rig, Duration::ZERO, 5.0);
+    rig.wait(TICK * 3);
+    assert!(shows_a_gap(&rig));
+}
+
+#[test]
+fn a_clock_of_the_equipments_stands_in_for_the_gateways_only_while_it_has_a_reading() {
+    let mut rig = Rig::new(Plan { inputs: vec![input("clock", &["day"])], ..Plan::new(1, []) });
+    rig.gateway.handle_calendar(Some(Calendar { at: rig.now, local_ms: 7 * 86_400_000, unix_ms: 0 }));
+    let sensor = rig.gateway.sensor(&device(), &"clock".into(), &["day".into()].into()).unwrap();
+    rig.gateway.handle_sample(sensor, rig.now, &[Number::from_f64(1.0)]);
+    for (time, day) in [(ms(900), 1_000_000), (ms(3_000), 7_000_000)] {
+        rig.wait(time);
+        assert_eq!(rig.hosts[0].readings.as_ref().unwrap().rows.words[..], [day]);
     }
 }
 
