@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use poletop_language::Number;
+use poletop_language::{Grid, Number};
 use poletop_plan::kept::{Drops, SavedState, Series};
 use poletop_plan::permit::{Later, LetGo, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
@@ -21,7 +21,7 @@ use super::{Content, Edit, Ledger};
 /// A stolen gateway could name any number of outputs, so only a device's latest commands are kept, and none with a longer name.
 const MOST_COMMANDS: usize = 256;
 pub const LONGEST_OUTPUT: usize = 1_024;
-/// Commands and states are kept for this many more devices than the grid model has, in case those are put back.
+/// Commands and states are kept for this many devices that no rollback can bring back, in case those are put back by hand.
 const MOST_REMOVED: usize = 1_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -143,19 +143,16 @@ impl Custody {
         }
     }
 
-    /// Of the devices that are neither in the model nor held, those last heard of longest ago, once there are too many.
-    /// The model has `count` devices, and `lacking` picks out those that it does not have.
-    pub fn to_forget(
-        &self,
-        count: usize,
-        lacking: impl FnOnce(BTreeSet<DeviceName>) -> BTreeSet<DeviceName>,
-    ) -> Vec<DeviceName> {
-        if self.commands.len().max(self.states.len()) <= count + self.holds.len() + MOST_REMOVED {
-            return Vec::new();
-        }
-        let known = self.commands.keys().chain(self.states.keys());
-        let known = known.filter(|it| !self.is_held(it));
-        let mut removed = Vec::from_iter(lacking(known.cloned().collect()));
+    /// Whether it remembers too many devices for a model that has so many.
+    pub fn is_crowded(&self, count: usize) -> bool {
+        self.commands.len().max(self.states.len()).max(self.unclaimed.len()) > count + self.holds.len() + MOST_REMOVED
+    }
+
+    /// Of the devices that are neither in any of these models nor held, those last heard of longest ago.
+    pub fn to_forget(&self, models: &[Grid]) -> Vec<DeviceName> {
+        let known = BTreeSet::from_iter(self.commands.keys().chain(self.states.keys()).chain(&self.unclaimed));
+        let is_gone = |it: &&DeviceName| models.iter().all(|model| model.find(&it.table, "id", &it.id).is_none());
+        let mut removed = Vec::from_iter(known.into_iter().filter(|it| !self.is_held(it)).filter(is_gone).cloned());
         removed.sort_by_cached_key(|device| {
             let stamp = self.commands_of(device).iter().map(|command| command.stamp).max();
             (stamp, self.states_of(device, &Drops::default()).map(|row| row.stamp.permit_number()).max())

@@ -255,11 +255,12 @@ impl State {
         was_here != custody.is_here()
     }
 
-    /// Returns true if rules have begun or ceased to do without it.
+    /// Returns true if rules have begun or ceased to do without it. They never do without a row that is here and cannot be saved.
     pub(super) fn follow_absence(&mut self, keeping: &Keeping, out: &mut Outside) -> bool {
         let since = self.missing_since.filter(|_| keeping.has_caught_up()).unwrap_or(out.now);
         self.missing_since = self.is_missing().then_some(since);
-        let is_over = self.is_missing() && keeping.has_caught_up() && out.has_come(since + LONGEST_HAND_OVER);
+        let is_away = self.is_missing() && self.unsaved.is_none() && keeping.has_caught_up();
+        let is_over = is_away && out.has_come(since + LONGEST_HAND_OVER);
         std::mem::replace(&mut self.is_done_without, is_over) != is_over
     }
 }

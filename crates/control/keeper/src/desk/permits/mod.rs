@@ -5,6 +5,7 @@
 //! and seals them once it is committed. So a leader that has been deposed grants nothing, and a later permit always has a higher number.
 
 mod directory;
+mod forgetting;
 mod requests;
 mod roll_call;
 mod summons;
@@ -25,7 +26,7 @@ pub use self::directory::Directory;
 use self::requests::{REQUEST_LIFE, Requests, Taken};
 use self::summons::Summons;
 use crate::chores::cost;
-use crate::ledger::Step;
+use crate::ledger::{ModelHash, Step};
 use crate::{Action, Keeper};
 
 /// The least time between batches that are not full, which bounds what requests can cost the log.
@@ -60,6 +61,8 @@ struct Office {
     caught_up_at: Option<Instant>,
     backlog: Option<Backlog>,
     summons: Summons,
+    /// The grid models that a rollback could return to, when it last looked for devices to forget.
+    swept: Vec<ModelHash>,
 }
 
 /// A gateway asks by way of several depots. While batches are full, one answer must do for a while.
@@ -128,7 +131,8 @@ impl Keeper {
                 && (self.seal_committed_permits()
                     || self.answer_a_batch()
                     || self.summon_holders()
-                    || self.summon_absentees())
+                    || self.summon_absentees()
+                    || self.forget_the_long_gone())
     }
 
     /// A keeper that gateways are asking and that has no leader may be the next.

@@ -12,11 +12,6 @@ use crate::ledger::{HoldersWord, LONGEST_OUTPUT, Step};
 
 impl Keeper {
     pub(super) fn log_words(&mut self, batch: &[Taken], directory: &Directory) {
-        // Only words add to what is known of devices, so this is the time to make room.
-        let removed = self.ahead().custody.to_forget(directory.device_count(), |known| directory.lacking(known));
-        if !removed.is_empty() {
-            self.propose_for(Vec::new(), Step::Forget(removed), None);
-        }
         if !batch.iter().any(|it| it.request.has_a_word()) {
             return;
         }
