@@ -20,9 +20,9 @@ struct Timer {
 }
 
 impl Timer {
-    /// `old` is the same timer under the revision `before`, if that had it.
+    /// `old` is the same timer under the revision `before`, if that had it. If not, it may have been counting at another gateway.
     fn after(old: Option<&Timer>, before: Revision, output: Output, revision: Revision) -> Timer {
-        let Some(old) = old else { return Timer { output, narrowed: [None; 2], was_false: Some(before) } };
+        let Some(old) = old else { return Timer { output, narrowed: [Some(before), None], was_false: None } };
         let holds = old.output.atom().zip(output.atom()).is_some_and(|(was, is)| was.implies(is));
         Timer {
             output,

@@ -171,7 +171,7 @@ impl Gateway {
         let before =
             self.assignment.as_ref().map_or(Revision(assignment.revision.0.saturating_sub(1)), |it| it.revision);
         let was_serving = |device: &_| self.permits.rights.to(device, before, out) == Right::Write;
-        self.devices.states.blind_new_timers(assignment.revision, was_serving, out.disk.saved());
+        self.devices.states.blind_new_timers(assignment.revision, was_serving);
         self.leaves.iter_mut().for_each(|leaf| leaf.follow(&assignment, now));
         for duty in &assignment.duties {
             if let Some(leaf) = self.leaves.iter_mut().find(|leaf| leaf.is_for(duty)) {

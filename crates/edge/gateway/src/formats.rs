@@ -53,7 +53,7 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         old_lifts: Vec::new(),
         booklet: old.schedules.map(booklet),
         bundle: 0,
-        ended_timers: Default::default(),
+        former_ends: Default::default(),
         silent: old.silent.into_iter().collect(),
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
     })

@@ -18,7 +18,7 @@ use crate::record::{self, RecordTalk};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Narrowing {
     pub revision: Revision,
-    /// Under that revision they were false whatever the readings, or there were no such timers.
+    /// Under that revision they were false whatever the readings.
     pub is_certain: bool,
     /// Their places among the assignment's [timers](poletop_plan::Output::timers).
     pub timers: Vec<u32>,

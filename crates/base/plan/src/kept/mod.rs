@@ -1,4 +1,4 @@
-//! The rows of `kept` states, as gateways, their hosts and the keepers hold them.
+//! What is remembered of a device, as gateways, their hosts and the keepers hold it: the rows of its `kept` states and ended timers.
 
 mod stamp;
 #[cfg(test)]
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use self::stamp::{Series, Stamp, Writer};
 use crate::{DeviceName, NodeId, Revision};
 
-/// The row of one `kept` state.
+/// The row of one state or timer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SavedState {
     pub device: DeviceName,
@@ -63,9 +63,14 @@ impl Declaration {
         columns.sort_unstable();
         Declaration(NodeId::of(&format!("{table} {name}({})", columns.join(","))))
     }
+
+    /// What a deploy drops that leaves the state, and no longer declares it `kept`.
+    pub fn of_its_keeping(self) -> Declaration {
+        Declaration(NodeId(!self.0.0))
+    }
 }
 
-/// The last deploy that dropped each `kept` state, as far as the keepers know. Every assignment has them all, so that a gateway
+/// The last deploy that dropped each state or timer, as far as the keepers know. Every assignment has them all, so that a gateway
 /// which has missed a drop learns of it together with the state's return.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Drops(BTreeMap<Declaration, Revision>);
@@ -78,7 +83,8 @@ impl Drops {
 
     /// Such a row counts as none.
     pub fn voids(&self, row: &SavedState) -> bool {
-        self.has_ended(|| row.declaration(), row.stamp.revision())
+        let revision = row.stamp.revision();
+        self.has_ended(|| row.declaration(), revision) || self.has_ended(|| row.declaration().of_its_keeping(), revision)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Declaration, Revision)> {

@@ -33,7 +33,7 @@ pub struct Custody {
     pub(super) states: OrdMap<DeviceName, Vec<SavedState>>,
     /// That of the permits which are granted now.
     pub series: Series,
-    /// Those of these devices that no permit has named since their holder let go. Whichever gateway loses one has nothing to let go of.
+    /// The devices that no permit has named since they were freed from a writer. Whichever gateway loses one has nothing to let go of.
     pub(super) unclaimed: BTreeSet<DeviceName>,
     /// What each device that cannot be read back was last sent, and the gateway that last spoke of it.
     pub(super) commands: BTreeMap<DeviceName, (NodeId, Vec<SentCommand>)>,
@@ -190,10 +190,8 @@ impl Custody {
         let open = commands.filter(|it| it.later == Later::OnDiskOf(NodeId::of(&hold.gateway)));
         open.for_each(|command| command.amend(|it| it.later = Later::None));
         self.note_rows(word.states.iter().filter(|row| row.device == device), drops);
-        if let Some(rows) = self.states.get_mut(&device) {
-            rows.iter_mut().for_each(|row| row.stamp.note_move(hold.revision));
-            self.unclaimed.insert(device);
-        }
+        self.states.get_mut(&device).into_iter().flatten().for_each(|row| row.stamp.note_move(hold.revision));
+        self.unclaimed.insert(device);
     }
 
     /// Their holders may not know of it, and whatever they go on to make of the rows must not count.
@@ -203,6 +201,7 @@ impl Custody {
                 row.stamp.note_move(hold.revision);
                 row.stamp.fence(self.series, number);
             }
+            self.unclaimed.insert(device);
         }
         self.roll_call.release(devices);
     }
@@ -242,18 +241,20 @@ impl Custody {
         // Nor are its rows believed.
         for (device, _) in self.holds.extract_if(.., |_, hold| *hold.gateway == *gateway) {
             self.states.remove(&device);
+            self.unclaimed.insert(device);
         }
     }
 
     fn hold(&mut self, taken: &[(DeviceName, Arc<str>)], (since, revision): (u64, Revision), content: &Content) {
         let revoked = BTreeSet::from_iter(content.revoked_names());
-        for (device, gateway) in taken.iter().filter(|(device, _)| !self.unclaimed.contains(device)) {
+        for (device, gateway) in Vec::from_iter(taken.iter().filter(|(device, _)| !self.unclaimed.contains(device))) {
             if self.writers.contains(&NodeId::of(gateway)) {
                 // If it is held already, the gateway that loses it now was never permitted it.
                 self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since, revision });
             } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
                 // As when a holder is revoked.
                 self.states.remove(device);
+                self.unclaimed.insert(device.clone());
             }
         }
     }

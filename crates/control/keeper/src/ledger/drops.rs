@@ -1,4 +1,4 @@
-//! Finds the `kept` states that a deploy drops.
+//! Finds the states and timers that a deploy drops, and the states that it ceases to keep.
 
 use std::collections::BTreeSet;
 
@@ -7,20 +7,27 @@ use poletop_plan::kept::Declaration;
 
 use super::Catalogue;
 
-fn states_of(program: &Program, has_the_role: fn(&Role) -> bool) -> BTreeSet<Declaration> {
-    let describe = |state: &Relation| {
-        let (key, values) = state.columns.split_first()?;
-        let Type::Id(table) = key.ty else { return None };
-        Some(Declaration::of(&program.relations[table].name, &state.name, values.iter().map(|it| &*it.name)))
-    };
-    program.relations.iter().filter(|it| has_the_role(&it.role)).filter_map(describe).collect()
+/// `None` unless it is a state or a timer.
+pub fn declaration_of(program: &Program, state: &Relation) -> Option<Declaration> {
+    let (key, values) = state.columns.split_first().filter(|_| state.is_state())?;
+    let Type::Id(table) = key.ty else { return None };
+    Some(Declaration::of(&program.relations[table].name, &state.name, values.iter().map(|it| &*it.name)))
+}
+
+fn declared_by(programs: &[Program]) -> BTreeSet<Declaration> {
+    let mut all = BTreeSet::new();
+    for (program, state) in programs.iter().flat_map(|program| program.relations.iter().map(move |it| (program, it))) {
+        let declaration = declaration_of(program, state);
+        all.extend(declaration);
+        all.extend(declaration.filter(|_| state.role == Role::State { kept: true }).map(Declaration::of_its_keeping));
+    }
+    all
 }
 
 pub fn dropped_by(new: &Catalogue, old: &Catalogue) -> BTreeSet<Declaration> {
-    let before = if old.has_the_texts_of(new) { &[] } else { old.checked() };
-    let is_kept = |role: &Role| matches!(role, Role::State { kept: true, .. });
-    let were_kept = BTreeSet::from_iter(before.iter().flat_map(|program| states_of(program, is_kept)));
-    let after = (!were_kept.is_empty()).then(|| new.linked().ok()).flatten();
-    let is_a_state = |role: &Role| matches!(role, Role::State { .. });
-    after.map_or(BTreeSet::new(), |it| &were_kept - &states_of(&it.overview, is_a_state))
+    let before = if old.has_the_texts_of(new) { BTreeSet::new() } else { declared_by(old.checked()) };
+    if before.is_empty() || new.linked().is_err() {
+        return BTreeSet::new();
+    }
+    &before - &declared_by(new.checked())
 }

@@ -63,6 +63,12 @@ impl Copies {
         self.theirs.as_ref().map_or(&[], |(_, rows)| rows)
     }
 
+    /// What a host's row comes to with the keepers' copy, which may have been taken in before it.
+    pub fn beneath(&self, row: &SavedState) -> SavedState {
+        let copy = self.copy_of(row).zip(self.theirs.as_ref());
+        copy.map_or_else(|| row.clone(), |(copy, &(series, _))| row.over(copy, series))
+    }
+
     /// Other rows may be in use.
     pub fn review_again(&mut self) {
         self.reviewed = None;

@@ -1,8 +1,8 @@
 //! Keeps the rows of `kept` states in three places: on the disk, in a `record` that the hosts and the pole hold, and with the keepers.
 //!
 //! Each row has a [stamp](poletop_plan::kept::Stamp), and a copy replaces only a row that it descends from. A start *catches up*
-//! by taking in its disk, then what its `holders` remember, and then the keepers' `copies`. Of two rows that no stamp orders, the
-//! one that was taken first stays. A jump is reported once the disk and one host have it.
+//! by taking in its disk, what its `holders` remember, and the keepers' `copies`. Of two rows that no stamp orders, the one that is
+//! earlier in that list stays. Each bounds fail-safes as soon as it has come. A jump is reported once the disk and one host have it.
 
 mod copies;
 pub mod exchange;
@@ -32,8 +32,8 @@ pub struct Kept {
     /// The stamp of the last command in each record that has been read.
     pub last_commands: BTreeMap<NodeId, u64>,
     progress: Progress,
-    /// The permit and the assignment under which the keepers' copies were last taken in.
-    taken: Option<(u64, Revision)>,
+    /// The permit, the assignment and the progress with which the keepers' copies were last taken in.
+    taken: Option<(u64, Revision, Progress)>,
     /// The edition of the disk that the record was last made from.
     written: Option<u64>,
     /// When the gateway stopped, until a permit comes.
@@ -76,7 +76,8 @@ impl Gateway {
         } = self;
         let (tenure, assigned) = (permits.tenure(out), assignment.as_ref().map_or(Revision(0), |own| own.revision));
         for (from, memory) in kept.holders.take_shown(hosts, revocations, out.now) {
-            states.take_copies(&memory.rows, tenure.map(|it| it.series), out.now);
+            let rows = Vec::from_iter(memory.rows.iter().map(|row| permits.copies.beneath(row)));
+            states.take_copies(&rows, tenure.map(|it| it.series), out.now);
             kept.last_commands.insert(from, memory.last_command);
             (kept.taken, kept.written) = (None, None);
         }
@@ -88,15 +89,17 @@ impl Gateway {
                 (true, Some(_)) => Progress::CaughtUp,
             };
         }
-        let news = tenure.filter(|it| kept.progress == Progress::CaughtUp && kept.taken != Some((it.number, assigned)));
+        let news = tenure.filter(|it| kept.taken != Some((it.number, assigned, kept.progress)));
         if let Some(tenure) = news {
             states.take_copies(permits.copies.theirs(), Some(tenure.series), out.now);
         }
         states.follow_tenure(tenure, kept.progress, out);
         if let Some(tenure) = news {
-            states.forget_rows(|device| permits.rights.names(device) || permits.letting_go.holds(device), out);
+            if kept.progress == Progress::CaughtUp {
+                states.forget_rows(|device| permits.rights.names(device) || permits.letting_go.holds(device), out);
+            }
             permits.copies.review_again();
-            kept.taken = Some((tenure.number, assigned));
+            kept.taken = Some((tenure.number, assigned, kept.progress));
         }
         states.note_copied(kept.holders.copied(hosts));
         if states.take_arrival() {

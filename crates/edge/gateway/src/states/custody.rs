@@ -138,12 +138,12 @@ impl States {
     }
 
     pub fn awaits_the_hosts_rows(&self) -> bool {
-        self.keeping.progress == Progress::DiskRead && self.states.iter().any(State::is_kept)
+        self.keeping.progress == Progress::DiskRead && self.states.iter().any(|it| it.is_kept() || it.outlasts_faults())
     }
 
-    /// Those of the states that the gateway now has.
+    /// Those of the states and timers that the gateway now has.
     pub fn rows_in_use(&self) -> impl Iterator<Item = &SavedState> {
-        let in_use = self.states.iter().filter(|state| state.is_saved());
+        let in_use = self.states.iter().filter(|state| state.is_saved() || state.outlasts_faults());
         in_use.filter_map(|state| self.keeping.rows.find(&state.device, &state.name))
     }
 
@@ -151,11 +151,12 @@ impl States {
     /// [`States::follow_tenure`] next.
     pub fn take_copies(&mut self, copies: &[SavedState], current: Option<Series>, now: Instant) {
         for copy in copies.iter().filter(|copy| self.keeping.rows.take(copy, current)).collect::<Vec<_>>() {
-            let is_meant = |state: &State| state.is_kept() && state.name == copy.name;
-            if let Some(state) = self.states.find_mut(&copy.device, is_meant) {
-                state.take_row(copy, now);
-                self.edition += 1;
+            match self.states.find_mut(&copy.device, |state| state.name == copy.name) {
+                Some(state) if state.is_kept() => state.take_row(copy, now),
+                Some(state) if state.timer.is_missing() => state.go_blind(Some(copy)),
+                _ => continue,
             }
+            self.edition += 1;
         }
     }
 

@@ -5,10 +5,11 @@
 //! one jump, however many hosts answer.
 //!
 //! `row` has a state's values, `commands` moves them, and `reading` gives them to the rules. `forms` follows deploys. A `kept` state
-//! is also in someone's `custody`, and is `saving` its jumps. A `timer` counts by itself.
+//! is also in someone's `custody`, and is `saving` its jumps. A `timer` counts by itself, and its `ends` are remembered.
 
 mod commands;
 mod custody;
+mod ends;
 mod forms;
 mod reading;
 mod row;

@@ -8,22 +8,21 @@
 //! A fault never takes an end back. A timer that may have ended, and cannot show that its atom has held since, is *blind*: it counts
 //! again, and is missing until it has ended or has seen a dip. One that is `afresh` is blind only if it is about to end again.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Input, Output, OutputKind, Revision, StateSpec, TimedAtom};
+use poletop_plan::{Input, Output, OutputKind, Revision, StateSpec, TimedAtom};
 use poletop_protocol::timing::{DATING_ERROR, PATIENCE, REMEMBERED, TICK, UNWATCHED};
 
 use super::{Evidence, FINE, State, States, fine, within};
 use crate::outside::Outside;
 use crate::rollout::OVERLAP;
-use crate::{Gateway, Instant, Saved};
+use crate::Instant;
 
 /// What a state has besides if it is a timer.
 pub(super) struct Timer {
-    is_afresh: bool,
-    blind: Option<Blind>,
+    pub(super) is_afresh: bool,
+    pub(super) blind: Option<Blind>,
     /// While it is counting: its atom has held on every reading until this.
     pub(super) held_until: Option<Instant>,
     /// How much later than `jumped` its spell may really have begun.
@@ -48,7 +47,7 @@ pub(super) struct Timer {
 
 /// What a timer last knew of itself.
 #[derive(Clone, Copy, PartialEq)]
-enum Blind {
+pub(super) enum Blind {
     HadEnded,
     /// An earlier start or another gateway had it.
     MayHaveEnded,
@@ -123,33 +122,12 @@ impl Timer {
 }
 
 impl States {
-    /// The assignment of this revision has been followed. Unless this start `was_serving` its device, a timer that is new here may have run
-    /// in another start or at another gateway.
-    pub fn blind_new_timers(&mut self, revision: Revision, was_serving: impl Fn(&DeviceName) -> bool, saved: &Saved) {
-        let never_written = std::mem::take(&mut self.never_written);
-        let is_new = |state: &&mut State| state.is_timer() && !state.timer.is_afresh && state.first_since == revision;
-        let may_have_run = |state: &&mut State| !was_serving(&state.device) && !never_written.contains(&state.device);
-        for state in self.states.iter_mut().filter(is_new).filter(may_have_run) {
-            let had_ended = saved.ended_timers.contains(&(state.device.clone(), state.name.clone()));
-            state.timer.blind = Some(if had_ended { Blind::HadEnded } else { Blind::MayHaveEnded });
-        }
-    }
-
-    /// No gateway has ever written to these devices, so none of their timers can have had any effect.
-    pub fn trust_new_timers(&mut self, devices: &[DeviceName]) {
-        self.never_written = devices.iter().cloned().collect();
-        for state in self.states.iter_mut().filter(|state| self.never_written.contains(&state.device)) {
-            self.edition += u64::from(state.timer.blind.take_if(|it| *it == Blind::MayHaveEnded).is_some());
-        }
-    }
-
     /// This timer has missed a change that could have made its atom false, or that `was_false` for certain.
     pub fn doubt_atom(&mut self, Output { device, name, .. }: &Output, was_false: bool, before: Instant) {
         self.edition += u64::from(was_false);
         match self.states.find_mut(device, |state| state.is_timer() && state.name == *name) {
             Some(state) if was_false => {
                 state.start_again(before);
-                // A host says the same of a timer that was at another gateway then.
                 state.timer.blind.take_if(|blind| *blind == Blind::HadEnded);
             }
             Some(state) => state.timer.narrowings.insert(0, (before, None)),
@@ -162,21 +140,6 @@ impl States {
     pub fn ended_as_of(&self, input: &Input, as_of: Revision, planned: Instant) -> Option<Instant> {
         let state = self.find(input, as_of).filter(|state| state.has_ended())?;
         state.timer.held_until.map(|until| if state.timer.planned < planned { until - REMEMBERED } else { until })
-    }
-}
-
-impl Gateway {
-    /// So that their cuts bound the fail-safes of the next start too.
-    pub(crate) fn save_ended_timers(&mut self) {
-        let has_ended = |input: &&Input| {
-            let is_so = |state: &State| state.name == input.name && (state.has_ended() || state.lost_end().is_some());
-            self.devices.states.states.find(&input.device, is_so).is_some()
-        };
-        let ended = self.bounding_states().map(|(input, _)| input).filter(has_ended);
-        let ended = BTreeSet::from_iter(ended.map(|input| (input.device.clone(), input.name.clone())));
-        if ended != self.out.disk.saved().ended_timers {
-            self.out.disk.hint(|saved| saved.ended_timers = ended);
-        }
     }
 }
 
