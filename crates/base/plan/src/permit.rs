@@ -239,6 +239,8 @@ pub enum ForGateways {
     Permits { relay: NodeId, sealed: SealedPermits },
     /// These are holders or are missed in a roll call, and must ask for a permit. They may be in any area.
     Summons(Vec<NodeId>),
+    /// These holders' devices are about to be released, so their hosts are to show their records. They too may be in any area.
+    Recollect(Vec<NodeId>),
     /// These have asked by way of this controller, and must ask again with their [`Inventory`].
     RollCall { relay: NodeId, gateways: Vec<NodeId> },
     /// This keeper has led since its board asked the question with that number.

@@ -8,6 +8,7 @@ use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, Memory, NodeId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::directives::Held;
 use poletop_protocol::link::{self, Datagram, Security};
+use poletop_protocol::record::Record;
 
 use crate::inspect::Letter;
 use crate::{Parcel, Trace};
@@ -40,6 +41,7 @@ pub struct Stored {
     pub shelf: Vec<Parcel>,
     pub directives: StoredDirectives,
     pub doorbells: Vec<link::Doorbell>,
+    pub records: Vec<(NodeId, Record)>,
 }
 
 /// The overrides and the manifests of the sites that a controller keeps.
@@ -93,6 +95,8 @@ pub enum Action {
     StoreDirectives(StoredDirectives),
     /// The same.
     StoreDoorbells(Vec<link::Doorbell>),
+    /// The same, for this gateway. Sync it at once, since it may have a trip that only one other disk has.
+    StoreRecord(NodeId, Record),
     /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
     PermitRequests {
         relay: NodeId,

@@ -12,7 +12,7 @@ use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt, Remit};
-use poletop_protocol::record::{self, RecordTalk};
+use poletop_protocol::record;
 use poletop_protocol::timing::{HANDOVER, LATE, PATIENCE};
 use rustc_hash::FxHashMap;
 
@@ -91,7 +91,6 @@ pub struct Gateways {
     reported: BTreeMap<NodeId, Revision>,
     /// See [`Receipt::remit`]. Each is with the start that gave it, whose frames may raise its revision.
     remits: BTreeMap<NodeId, (Remit, u64)>,
-    records: BTreeMap<NodeId, record::Kept>,
     /// The site that each gateway last left.
     left: BTreeMap<NodeId, SiteId>,
     joined: BTreeMap<NodeId, Joined>,
@@ -197,18 +196,8 @@ impl Gateways {
         }
     }
 
-    pub fn hear_of_its_record(&mut self, gateway: NodeId, talk: RecordTalk, out: &mut Outside) {
-        match self.records.entry(gateway).or_default().answer(talk) {
-            // A jump may be waiting for it.
-            Some(has @ RecordTalk::Has(_)) => {
-                out.links.send_copies(gateway, Message::Record(has), out.links.is_lossy())
-            }
-            Some(shown) => out.links.send(gateway, Message::Record(shown)),
-            None => out.counters.forged += 1,
-        }
-    }
-
-    pub fn hear_check_in(&mut self, sender: Sender, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
+    /// `record` names the one that is kept for it here.
+    pub fn hear_check_in(&mut self, sender: Sender, check_in: &CheckIn, record: record::Name, stock: &Stock, out: &mut Outside) {
         let gateway = sender.id;
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
         let slices = stock.shelf.spares().chain(stock.current());
@@ -239,7 +228,6 @@ impl Gateways {
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
         self.remits.extend(check_in.remit.map(|remit| (gateway, (remit, sender.boot))));
         let remit = self.remits.get(&gateway).map(|&(remit, _)| remit);
-        let record = self.records.get(&gateway).map(record::Kept::name).unwrap_or_default();
         let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained, remit, record };
         out.links.send(gateway, Message::Receipt(receipt));
         self.deposits.offer(gateway, stock, out);

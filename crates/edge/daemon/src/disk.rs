@@ -1,4 +1,4 @@
-//! The data folder: a file for each site's newest slice, one for the pending slices and the spares, one for overrides and manifests, and one for older
+//! The data folder: a file for each site's newest slice and for each gateway's record, one for the pending slices and the spares, one for overrides and manifests, and one for older
 //! slices that are evidence of a revocation. They are written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,13 +12,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use poletop_controller::{Parcel, Stored, StoredDirectives};
-use poletop_plan::{SealedSlice, SiteId};
+use poletop_plan::{NodeId, SealedSlice, SiteId};
 use poletop_protocol::link::Doorbell;
+use poletop_protocol::record::Record;
+use serde::de::DeserializeOwned;
 
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
 const SLICE_FORMAT: &[u8] = b"poletop slice 7\n";
+const RECORD_FORMAT: &[u8] = b"poletop record 1\n";
+const RECORDS: &str = "records";
 const SHELF: &str = "slices/shelf";
 const EVIDENCE: &str = "slices/evidence";
 const DIRECTIVES: &str = "slices/overrides";
@@ -66,6 +70,7 @@ enum Change {
     StoreEvidence(Vec<SealedSlice>),
     StoreDirectives(StoredDirectives),
     StoreDoorbells(Vec<Doorbell>),
+    StoreRecord(NodeId, Record),
 }
 
 /// The file that a change is to.
@@ -75,6 +80,7 @@ enum Target {
     Shelf,
     Directives,
     Doorbells,
+    Record(NodeId),
     Site(SiteId),
 }
 
@@ -85,6 +91,7 @@ impl Change {
             Change::Forget(site) => Target::Site(*site),
             Change::StoreDirectives(_) => Target::Directives,
             Change::StoreDoorbells(_) => Target::Doorbells,
+            Change::StoreRecord(gateway, _) => Target::Record(*gateway),
             Change::StoreShelf(..) => Target::Shelf,
             Change::StoreEvidence(_) => Target::Evidence,
         }
@@ -97,6 +104,10 @@ impl Change {
             Change::Forget(_) => Ok(()),
             Change::StoreDirectives(all) => stored::commit(&data.join(DIRECTIVES), SLICE_FORMAT, all),
             Change::StoreDoorbells(all) => stored::replace(&data.join(DOORBELLS), SLICE_FORMAT, all),
+            Change::StoreRecord(gateway, record) => {
+                let path = data.join(RECORDS).join(format!("{:016x}.record", gateway.0));
+                stored::commit(&path, RECORD_FORMAT, &(gateway, record))
+            }
             Change::StoreShelf(_, parcels) => stored::commit(&data.join(SHELF), SLICE_FORMAT, parcels),
             Change::StoreEvidence(slices) => stored::commit(&data.join(EVIDENCE), SLICE_FORMAT, slices),
         }
@@ -111,6 +122,7 @@ impl Disk {
         let evidence = data.join(EVIDENCE);
         let directives = stored::read(&data.join(DIRECTIVES), SLICE_FORMAT).unwrap_or_default();
         let doorbells = stored::read(&data.join(DOORBELLS), SLICE_FORMAT).unwrap_or_default();
+        let records = read_all(&data.join(RECORDS), "record", RECORD_FORMAT);
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data, wake))?;
@@ -118,7 +130,7 @@ impl Disk {
         slices.extend(stored::read::<Vec<_>>(&evidence, SLICE_FORMAT).unwrap_or_default());
         Ok((
             Disk { own, filed, shared, writer: Some(writer), _lock: lock },
-            Stored { slices, shelf, directives, doorbells },
+            Stored { slices, shelf, directives, doorbells, records },
         ))
     }
 
@@ -135,6 +147,10 @@ impl Disk {
 
     pub fn store_doorbells(&self, all: Vec<Doorbell>) {
         self.queue(Change::StoreDoorbells(all), Duration::ZERO);
+    }
+
+    pub fn store_record(&self, gateway: NodeId, record: Record) {
+        self.queue(Change::StoreRecord(gateway, record), Duration::ZERO);
     }
 
     pub fn store_shelf(&self, edition: u64, parcels: Vec<Parcel>) {
@@ -235,9 +251,13 @@ fn path(data: &Path, site: SiteId) -> PathBuf {
 }
 
 fn load(data: &Path) -> Vec<SealedSlice> {
-    let paths = fs::read_dir(data.join("slices")).into_iter().flatten().flatten().map(|entry| entry.path());
-    let slices = paths.filter(|path| path.extension().is_some_and(|extension| extension == "slice"));
-    slices.filter_map(|path| stored::read(&path, SLICE_FORMAT)).collect()
+    read_all(&data.join("slices"), "slice", SLICE_FORMAT)
+}
+
+fn read_all<T: DeserializeOwned>(folder: &Path, extension: &str, format: &[u8]) -> Vec<T> {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    let files = paths.filter(|path| path.extension().is_some_and(|it| it == extension));
+    files.filter_map(|path| stored::read(&path, format)).collect()
 }
 
 #[cfg(test)]

@@ -71,7 +71,7 @@ pub enum Message {
     },
     /// From a gateway, in reply to a call: it has no leaf for it, and is being served under another plan.
     NoSuchDuty(Channel),
-    /// Between a gateway and a controller that keeps its record.
+    /// Between a gateway and a controller that keeps its record, and on to the keepers.
     Record(RecordTalk),
 
     /// Overrides, between any two nodes.

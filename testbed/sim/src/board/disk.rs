@@ -5,7 +5,7 @@ use std::io;
 use std::time::Duration;
 
 use poletop_controller::{Parcel, StoredDirectives};
-use poletop_plan::{SealedSlice, SiteId};
+use poletop_plan::{NodeId, SealedSlice, SiteId};
 use poletop_record::Time;
 use poletop_scenario::Disk as Fate;
 
@@ -37,6 +37,7 @@ pub struct Files {
     pub shelf: Vec<Parcel>,
     pub directives: StoredDirectives,
     pub doorbells: Vec<poletop_protocol::link::Doorbell>,
+    pub gateways_records: BTreeMap<NodeId, poletop_protocol::record::Record>,
     pub evidence: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
@@ -165,6 +166,7 @@ impl Files {
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
         self.shelf.clear();
         self.doorbells.clear();
+        self.gateways_records.clear();
         self.directives = StoredDirectives::default();
         for slice in self.slices.values_mut() {
             if random.bool() {

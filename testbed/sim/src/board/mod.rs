@@ -51,6 +51,7 @@ pub enum KeeperInput {
     Read(Ticket),
     Found(Vec<poletop_plan::directive::Directive>),
     Lifted(Vec<poletop_plan::directive::Subject>),
+    Remembered(NodeId, Vec<poletop_plan::kept::SavedState>),
     Numbered(u64),
     Question(u64),
     Covered(poletop_keeper::Covered),
@@ -155,7 +156,8 @@ impl Board {
         let slices = [slices, self.disk.synced.evidence.clone()].concat();
         let (shelf, directives) = (self.disk.synced.shelf.clone(), self.disk.synced.directives.clone());
         let doorbells = self.disk.synced.doorbells.clone();
-        let mut controller = Controller::new(now, config, Stored { slices, shelf, directives, doorbells });
+        let records = Vec::from_iter(self.disk.synced.gateways_records.clone());
+        let mut controller = Controller::new(now, config, Stored { slices, shelf, directives, doorbells, records });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(poletop_plant::wrong_bands::distortion(kind)));
         let is_charged = !around.options.keepers_work_for_free;
         let keeper = may_keep.then(|| Box::new(KeeperThread::new(self.keeper_from_disk(time, boot), is_charged)));

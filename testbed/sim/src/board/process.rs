@@ -200,7 +200,10 @@ impl Board {
                 self.disk.write_shelf(now + Duration::from_micros(around.random.u64(SYNC_MICROS)), edition, parcels);
             }
             Action::StoreDoorbells(all) if !self.disk.is_full => self.disk.synced.doorbells = all,
-            Action::StoreDoorbells(_) => {}
+            Action::StoreRecord(gateway, record) if !self.disk.is_full => {
+                self.disk.synced.gateways_records.insert(gateway, record);
+            }
+            Action::StoreDoorbells(_) | Action::StoreRecord(..) => {}
             Action::StoreEvidence(slices) => self.disk.write_evidence(slices),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
             Action::PermitRequests { relay, requests } if self.settings.may_keep => {
@@ -211,6 +214,9 @@ impl Board {
             }
             Action::FromTheField(FromTheField::Lifted(subjects)) if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::Lifted(subjects), around);
+            }
+            Action::FromTheField(FromTheField::Remembered(gateway, rows)) if self.settings.may_keep => {
+                self.tell_keeper(BETWEEN_THREADS, KeeperInput::Remembered(gateway, rows), around);
             }
             Action::FromTheField(FromTheField::Numbered(number)) if self.settings.may_keep => {
                 self.tell_keeper(BETWEEN_THREADS, KeeperInput::Numbered(number), around);
@@ -266,6 +272,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, *request),
         KeeperInput::Found(found) => keeper.handle_found(found),
         KeeperInput::Lifted(subjects) => keeper.handle_lifted(subjects),
+        KeeperInput::Remembered(gateway, rows) => keeper.handle_remembered(gateway, rows),
         KeeperInput::Numbered(number) => keeper.handle_numbered(number),
         KeeperInput::Question(number) => keeper.handle_question(number),
         KeeperInput::Covered(covered) => keeper.handle_covered(covered),

@@ -1,7 +1,7 @@
 //! A fault never makes an ended timer false, and a timer that is missing holds up no trip.
 
 use poletop_record::Source;
-use poletop_scenario::{Disk, Fault, Happening, PlantEvent};
+use poletop_scenario::{Disk, Fault, Happening, PlantEvent, Request};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
@@ -11,7 +11,7 @@ use crate::states::{cut_off_f1b5, cuts, holding, move_f1i1, mute, swell, village
 type Trouble = fn(Stage) -> Stage;
 
 /// Each befalls f1i1 at second 10, and is over by second 15.
-const TROUBLES: [(&str, Trouble); 5] = [
+const TROUBLES: [(&str, Trouble); 6] = [
     ("a restart", |stage| with_fault(stage, 10.0, KILL, 0.1)),
     ("an empty disk", |stage| with_fault(stage, 10.0, Fault::Kill { disk: Disk::Empty }, 1.0)),
     ("an outage", |stage| cut_off_f1b5(stage, 10.0, 5.0)),
@@ -20,7 +20,13 @@ const TROUBLES: [(&str, Trouble); 5] = [
         stage
     }),
     ("a move", |stage| move_f1i1(stage, 10.0)),
+    ("a move that is undone", |stage| move_and_back(stage, 10.0, 1.0)),
 ];
+
+fn move_and_back(stage: Stage, at: f64, lasting: f64) -> Stage {
+    let (program, grid) = (stage.0.program.clone(), Some(stage.0.grid.clone()));
+    move_f1i1(stage, at).ask(at + lasting, Request::Deploy { program, grid, leave: Default::default() })
+}
 
 /// f1b5 is high from second 1.
 fn high(rules: &str, length: f64) -> Stage {
@@ -40,10 +46,17 @@ fn no_fault_takes_an_end_back_unless_the_timer_is_afresh() {
     for ((name, trouble), word) in TROUBLES.into_iter().flat_map(|it| [(it, ""), (it, "afresh")]) {
         let writes = later_writes(&trouble(high(&format!("limit(I, 0) if hot(I) for 8 s {word}."), 25.0)).play());
         assert_eq!(writes.iter().any(|it| it.1 == 5.0), word == "afresh", "after {name}: {writes:?}");
-        // Only these two leave nobody who knows that it had ended.
-        let is_bounded = word.is_empty() && !["an empty disk", "a move"].contains(&name);
-        assert_eq!(writes.iter().all(|it| it.1 == 0.0), is_bounded, "after {name}: {writes:?}");
+        assert_eq!(writes.iter().all(|it| it.1 == 0.0), word.is_empty(), "after {name}: {writes:?}");
         assert!(matches!(writes[..], [.., (17.0.., 0.0, Source::Rule)]), "after {name}: {writes:?}");
+    }
+}
+
+#[test]
+fn a_move_that_is_undone_lifts_no_cut_however_little_of_it_the_gateway_sees() {
+    for (lasting, is_cut_off) in [0.05, 0.3, 0.6, 1.5].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let stage = move_and_back(high("limit(I, 0) if hot(I) for 8 s.", 25.0), 10.0, lasting);
+        let writes = later_writes(&if is_cut_off { cut_off_f1b5(stage, 9.8, 2.5) } else { stage }.play());
+        assert!(writes.iter().all(|it| it.1 == 0.0), "after {lasting} s: {writes:?}");
     }
 }
 

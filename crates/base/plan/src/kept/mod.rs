@@ -63,11 +63,6 @@ impl Declaration {
         columns.sort_unstable();
         Declaration(NodeId::of(&format!("{table} {name}({})", columns.join(","))))
     }
-
-    /// What a deploy drops that leaves the state, and no longer declares it `kept`.
-    pub fn of_its_keeping(self) -> Declaration {
-        Declaration(NodeId(!self.0.0))
-    }
 }
 
 /// The last deploy that dropped each state or timer, as far as the keepers know. Every assignment has them all, so that a gateway
@@ -83,8 +78,7 @@ impl Drops {
 
     /// Such a row counts as none.
     pub fn voids(&self, row: &SavedState) -> bool {
-        let revision = row.stamp.revision();
-        self.has_ended(|| row.declaration(), revision) || self.has_ended(|| row.declaration().of_its_keeping(), revision)
+        self.has_ended(|| row.declaration(), row.stamp.revision())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Declaration, Revision)> {

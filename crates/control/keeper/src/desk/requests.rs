@@ -84,7 +84,8 @@ impl Keeper {
     pub(super) fn take_request(&mut self, batch: &[Asked], fits: impl Fn(&Keeper, &Request) -> bool) -> Option<Asked> {
         let is_copy = |id: &str| self.is_logged(id) || batch.iter().any(|(_, first)| first.id == id);
         let Desk { requests, turns, .. } = &self.desk;
-        let next = requests.next(|it| !it.change.is_shadow() && !is_copy(&it.id) && !turns.holds_back(it));
+        let must_wait = |it: &Request| turns.holds_back(it) || self.awaits_records(it);
+        let next = requests.next(|it| !it.change.is_shadow() && !is_copy(&it.id) && !must_wait(it));
         let next = next.filter(|&at| fits(self, &self.desk.requests.waiting[at].1))?;
         self.desk.requests.take(next)
     }

@@ -1,27 +1,21 @@
-//! Finds the states and timers that a deploy drops, and the states that it ceases to keep.
+//! Finds the states and timers that a deploy drops.
 
 use std::collections::BTreeSet;
 
-use poletop_language::{Program, Relation, Role, Type};
+use poletop_language::{Program, Relation, Type};
 use poletop_plan::kept::Declaration;
 
 use super::Catalogue;
 
 /// `None` unless it is a state or a timer.
-pub fn declaration_of(program: &Program, state: &Relation) -> Option<Declaration> {
+fn declaration_of(program: &Program, state: &Relation) -> Option<Declaration> {
     let (key, values) = state.columns.split_first().filter(|_| state.is_state())?;
     let Type::Id(table) = key.ty else { return None };
     Some(Declaration::of(&program.relations[table].name, &state.name, values.iter().map(|it| &*it.name)))
 }
 
 fn declared_by(programs: &[Program]) -> BTreeSet<Declaration> {
-    let mut all = BTreeSet::new();
-    for (program, state) in programs.iter().flat_map(|program| program.relations.iter().map(move |it| (program, it))) {
-        let declaration = declaration_of(program, state);
-        all.extend(declaration);
-        all.extend(declaration.filter(|_| state.role == Role::State { kept: true }).map(Declaration::of_its_keeping));
-    }
-    all
+    programs.iter().flat_map(|program| program.relations.iter().filter_map(|it| declaration_of(program, it))).collect()
 }
 
 pub fn dropped_by(new: &Catalogue, old: &Catalogue) -> BTreeSet<Declaration> {

@@ -407,6 +407,42 @@ fn a_released_device_comes_with_the_copy_of_its_rows_whatever_its_holder_goes_on
 }
 
 #[test]
+fn a_release_waits_for_what_the_holders_hosts_remember() {
+    let latch =
+        "state latch(inverter; x: 0..1 starts 0) at inverter kept.\nnext latch(I, 1) if power(I, P, _), P > 9.\n";
+    for (gateway, remembered) in [(OLD, latch_at(Number::ONE)), (NEW, Vec::new())] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(deploy("latch.rules", &format!("{CURTAIL}{latch}")));
+        let tripped = set(state("f1i1"), Number::ONE, &cluster.permit(OLD));
+        cluster.save(move_to(NEW));
+        let leader = cluster.settle(3);
+        SUBMIT
+        cluster.run_for(seconds(1));
+        assert!(cluster.for_gateways.iter().any(|it| matches!(it, ForGateways::Recollect(all) if *all == [NodeId::of(OLD)])));
+        cluster.boards[leader].keeper.as_mut().unwrap().handle_remembered(NodeId::of(gateway), vec![tripped]);
+        cluster.run_for(seconds(2));
+        assert!(cluster.may_write(NEW));
+        assert_eq!(latches(cluster.permit(NEW)), remembered);
+    }
+}
+
+#[test]
+fn no_permit_is_the_first_for_a_device_that_another_gateway_has_had() {
+    let frees: [fn(&mut Cluster); 2] = [
+        |cluster| {
+            let number = cluster.permit(OLD).number;
+            cluster.say_let_go(OLD, OLD, number);
+        },
+        |cluster| _ = cluster.save(Change::Release { devices: vec!["inverter/f1i1".into()] }),
+    ];
+    for free in frees {
+        let (mut cluster, first) = moved();
+        free(&mut cluster);
+        assert_eq!((first.is_first, cluster.permit(NEW).is_first), (true, false));
+    }
+}
+
+#[test]
 fn a_gateway_that_is_in_no_slice_any_more_is_told_so() {
     let mut cluster = Cluster::of(5);
     let terms = Some(cluster.permit("feeder/f1").terms.digest());
@@ -643,7 +679,7 @@ fn numbers_rise_though_every_keeper_is_restored_from_a_backup() {
 }
 
 #[test]
-fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
+fn removed_devices_are_remembered_while_a_rollback_could_bring_them_back_and_then_only_the_last_few_hundred() {
     let device = |nth: u64| DeviceName { table: "inverter".into(), id: format!("x{nth}").into() };
     let rows = String::from_iter((0..2_000).map(|nth| format!("x{nth},f1b5,1\n")));
     let with_them = || grid_with("inverter", |text| format!("{text}{rows}"));
@@ -662,14 +698,20 @@ fn the_commands_of_only_the_last_few_hundred_removed_devices_are_kept() {
     let sent = Some(Box::new(SentCommands { commands: (0..2_000).map(command).collect(), signature: OLD.into() }));
     assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands.len(), 2_000);
 
-    cluster.save(grid_with("inverter", str::to_owned));
-    let held = cluster.permit(OLD);
-    assert_eq!(held.commands.len(), 2_000, "they are still held");
-    cluster.say_let_go(OLD, OLD, held.number);
-    cluster.permit(OLD);
-    cluster.save(with_them());
-    let kept = cluster.permit(OLD).commands;
-    assert_eq!((kept.len(), kept.iter().map(|it| it.stamp).min()), (500, Some(1_501)));
+    // The keepers have three grid models.
+    for (later_models, remembered) in [(1, (2_000, Some(1))), (2, (500, Some(1_501)))] {
+        cluster.save(grid_with("inverter", str::to_owned));
+        let held = cluster.permit(OLD);
+        assert_eq!(held.commands.len(), 2_000, "they are still held");
+        cluster.say_let_go(OLD, OLD, held.number);
+        for nth in 0..later_models {
+            cluster.save(grid_with("inverter", |text| format!("{text}y{later_models}{nth},f1b6,1\n")));
+        }
+        cluster.permit(OLD);
+        cluster.save(with_them());
+        let kept = cluster.permit(OLD).commands;
+        assert_eq!((kept.len(), kept.iter().map(|it| it.stamp).min()), remembered);
+    }
 }
 
 #[test]

@@ -126,6 +126,7 @@ impl Keeper for Service {
         match news {
             FromTheField::Found(found) => _ = self.inputs.offer(Input::Found(found)),
             FromTheField::Lifted(subjects) => _ = self.inputs.offer(Input::Lifted(subjects)),
+            FromTheField::Remembered(gateway, rows) => _ = self.inputs.offer(Input::Remembered(gateway, rows)),
             FromTheField::Numbered(number) => _ = self.inputs.offer(Input::Numbered(number)),
             FromTheField::Revocations(shown) => _ = self.inputs.offer(Input::Revocations(shown)),
             FromTheField::Question(number) => _ = self.inputs.offer(Input::Question(number)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_protocol::record::{Name, Record, RecordTalk};
+use poletop_protocol::record::{Name, Record, RecordTalk, contents};
 
 use crate::Instant;
 
@@ -26,7 +26,7 @@ pub struct Version {
 
 impl Version {
     pub fn of(record: Record, edition: u64) -> Version {
-        let has_more_than_hosts = super::record::has_more_than_hosts(&record);
+        let has_more_than_hosts = contents::has_more_than_hosts(&record);
         Version { name: record.name(), has_more_than_hosts, record: Arc::new(record), edition }
     }
 

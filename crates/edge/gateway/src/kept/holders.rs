@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use poletop_plan::{Contact, KeyId, NodeId, Revocations, Signatures};
 use poletop_protocol::Message;
+use poletop_protocol::record::contents::{self, Memory};
 use poletop_protocol::record::{Name, Record};
 
 use super::exchange::{Exchange, Version};
-use super::record::{self, Memory};
 use crate::Instant;
 use crate::hosts::{Hosts, ROUTINE};
 use crate::kept_rows::Rows;
@@ -43,7 +43,7 @@ impl Holders {
         out: &mut Outside,
     ) -> &[Contact] {
         let Some(exchange) = self.exchanges.get_mut(&from).filter(|it| it.awaits_a_record()) else { return &[] };
-        let opened = record::open(&record, signatures).filter(|(_, key)| key.holder == NodeId::of(&out.name));
+        let opened = contents::open(&record, signatures).filter(|(_, key)| key.holder == NodeId::of(&out.name));
         out.counters.forged += u64::from(opened.is_none() && record != Record::default());
         exchange.hear_record(record);
         self.shown.remove(&from);
@@ -73,15 +73,15 @@ impl Holders {
 
     /// Makes the record that they are to have. It takes a signature only if it says something new.
     pub fn write(&mut self, hosts: &[Contact], last_command: u64, rows: &Rows, sign: &dyn Fn(&[u8]) -> Vec<u8>) {
-        let mut record = record::unsigned(hosts, last_command, rows.all());
-        self.is_too_long = !record::has_room_for_a_signature(&record);
+        let mut record = contents::unsigned(hosts, last_command, rows.all());
+        self.is_too_long = !contents::has_room_for_a_signature(&record);
         if self.is_too_long {
-            record = record::unsigned(hosts, last_command, &[]);
+            record = contents::unsigned(hosts, last_command, &[]);
         }
-        match self.own.as_mut().filter(|own| record::says_the_same(&own.record, &record)) {
+        match self.own.as_mut().filter(|own| contents::says_the_same(&own.record, &record)) {
             Some(own) => own.edition = rows.edition(),
             None => {
-                record::sign(&mut record, sign);
+                contents::sign(&mut record, sign);
                 self.own = Some(Version::of(record, rows.edition()));
             }
         }
@@ -113,7 +113,7 @@ impl Holders {
                 continue;
             }
             // No jump waits for the pole, so a busy row costs it one patch for each routine check-in.
-            let is_current = |(has, own): (&Version, &Version)| record::has_the_same_hosts(&has.record, &own.record);
+            let is_current = |(has, own): (&Version, &Version)| contents::has_the_same_hosts(&has.record, &own.record);
             let may_wait = !is_host && exchange.has().zip(own).is_some_and(is_current);
             let rests_until = if may_wait { exchange.sent_at + ROUTINE } else { Instant::LONG_AGO };
             let (timeout, heard) = (out.links.timeout(id) + out.links.queueing(), out.links.heard(id));

@@ -1,4 +1,4 @@
-//! Keeps the rows of `kept` states in three places: on the disk, in a `record` that the hosts and the pole hold, and with the keepers.
+//! Keeps the rows of `kept` states in three places: on the disk, in a [record](poletop_protocol::record) that the hosts and the pole hold, and with the keepers.
 //!
 //! Each row has a [stamp](poletop_plan::kept::Stamp), and a copy replaces only a row that it descends from. A start *catches up*
 //! by taking in its disk, what its `holders` remember, and the keepers' `copies`. Of two rows that no stamp orders, the one that is
@@ -7,7 +7,6 @@
 mod copies;
 pub mod exchange;
 mod holders;
-pub mod record;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

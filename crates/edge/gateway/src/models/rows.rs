@@ -6,11 +6,10 @@
 use poletop_number::Number;
 use poletop_plan::kept::{Declaration, Drops, SavedState, Series, Stamp, Writer};
 use poletop_plan::{DeviceName, KeyGeneration, KeyId, NodeId, Revision, Revocations, Signatures, SignedRevocation};
-use poletop_protocol::record::Record;
+use poletop_protocol::record::{Record, contents};
 use stateright::{Model, Property};
 
 use super::{assert_fails, assert_holds};
-use crate::kept::record;
 use crate::kept_rows::Rows;
 
 const LATEST_WINS: &str =
@@ -139,8 +138,8 @@ fn jump_in(row: Option<&SavedState>) -> u8 {
 }
 
 fn signed(rows: &[SavedState], generation: u8) -> Record {
-    let mut record = record::unsigned(&[], 0, rows);
-    record::sign(&mut record, &|_| vec![generation]);
+    let mut record = contents::unsigned(&[], 0, rows);
+    contents::sign(&mut record, &|_| vec![generation]);
     record
 }
 
@@ -174,7 +173,7 @@ impl Story {
             let (name, request, signature) = Default::default();
             revocations.learn(&[SignedRevocation { name, request, signature, below: Some(KeyGeneration(2)) }], &Keys);
         }
-        record::open(&state.boards[at].hosts, &Keys).filter(|(_, key)| !revocations.bars(*key))?.0.rows.pop()
+        contents::open(&state.boards[at].hosts, &Keys).filter(|(_, key)| !revocations.bars(*key))?.0.rows.pop()
     }
 
     /// The gateway reads its hosts' record, does this to its rows, and gives them to its disk and its hosts.

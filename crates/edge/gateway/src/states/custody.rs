@@ -143,7 +143,7 @@ impl States {
 
     /// Those of the states and timers that the gateway now has.
     pub fn rows_in_use(&self) -> impl Iterator<Item = &SavedState> {
-        let in_use = self.states.iter().filter(|state| state.is_saved() || state.outlasts_faults());
+        let in_use = self.states.iter().filter(|state| state.is_saved() || !state.is_kept());
         in_use.filter_map(|state| self.keeping.rows.find(&state.device, &state.name))
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_number::Number;
+use poletop_plan::StateKind;
 use poletop_protocol::leaf::Values;
 
 use super::custody::{Custody, Keeping};
@@ -69,10 +70,25 @@ impl States {
 
     /// One save does for all the commands of one answer.
     pub fn save_if_due(&mut self, out: &mut Outside) {
+        self.reset_former_rows(out);
         let is_due = out.now >= self.keeping.next_save;
         if self.states.iter().any(|state| state.is_kept() && (is_due || state.setting == Setting::Unstamped)) {
             self.save(out);
         }
+    }
+
+    /// A state that is no longer `kept` may be so again. Once it has left the row that it had, it must not go back to that.
+    fn reset_former_rows(&mut self, out: &mut Outside) {
+        for state in self.states.iter().filter(|state| state.spec.kind == StateKind::Plain) {
+            let row = self.keeping.rows.find(&state.device, &state.name);
+            let former = row.filter(|row| row.stamp.revision() < self.assigned && self.keeping.may_have(&row.device, out));
+            let former = former.and_then(|row| in_order_of(&state.spec, &row.columns));
+            if former.is_some_and(|former| former != state.starts() && !state.has_row(&former)) {
+                let starts = state.columns.iter().cloned().zip(state.starts()).collect();
+                self.keeping.rows.set(&state.device, &state.name, starts, self.assigned);
+            }
+        }
+        self.keeping.write(out);
     }
 }
 

@@ -97,6 +97,33 @@ fn a_row_that_is_back_at_its_copy_still_beats_a_disk_from_in_between() {
 }
 
 #[test]
+fn a_trip_that_is_reset_while_its_state_is_not_kept_stays_reset() {
+    let with_kind = |revision, kind| {
+        let mut plan = declaring(revision, "x", 0.0);
+        let OutputKind::State(spec) = &plan.outputs[0].kind else { unreachable!() };
+        plan.outputs[0].kind = OutputKind::State(StateSpec { columns: spec.columns.clone(), kind }.into());
+        plan
+    };
+    for (between, loses_its_disk) in [0.0, 1.0].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = tripped();
+        rig.deploy(with_kind(2, StateKind::Plain));
+        command(&mut rig, next(between), Command::Hold);
+        save(&mut rig, with_kind(3, StateKind::Kept));
+        let disk = if loses_its_disk { Saved::default() } else { rig.disk.clone() };
+        start_with(&mut rig, disk);
+        assert_eq!(latch(&rig), Some(between));
+    }
+}
+
+#[test]
+fn no_rule_does_without_a_latch_whose_jump_cannot_be_saved() {
+    let mut rig = tripped();
+    rig.is_disk_full = true;
+    (0..20).for_each(|_| command(&mut rig, next(2.0), Command::Hold));
+    assert!(rig.hosts[0].readings.as_ref().unwrap().lacks_the_living);
+}
+
+#[test]
 fn a_busy_state_does_not_hold_up_the_copy_of_a_latch() {
     let mut rig = Rig::new(declaring(1, "x", 0.0));
     (0..100).for_each(|count| command(&mut rig, Command::Hold, next(count.into())));

@@ -6,6 +6,7 @@
 
 mod directory;
 mod forgetting;
+mod recollection;
 mod requests;
 mod roll_call;
 mod summons;
@@ -23,6 +24,7 @@ use poletop_plan::{DeviceName, NodeId};
 use rustc_hash::FxHashSet;
 
 pub use self::directory::Directory;
+use self::recollection::Recollection;
 use self::requests::{REQUEST_LIFE, Requests, Taken};
 use self::summons::Summons;
 use crate::chores::cost;
@@ -61,6 +63,7 @@ struct Office {
     caught_up_at: Option<Instant>,
     backlog: Option<Backlog>,
     summons: Summons,
+    recollection: Recollection,
     /// The grid models that a rollback could return to, when it last looked for devices to forget.
     swept: Vec<ModelHash>,
 }
@@ -130,6 +133,7 @@ impl Keeper {
                 && self.overrides_are_current()
                 && (self.seal_committed_permits()
                     || self.answer_a_batch()
+                    || self.ask_for_records()
                     || self.summon_holders()
                     || self.summon_absentees()
                     || self.forget_the_long_gone())

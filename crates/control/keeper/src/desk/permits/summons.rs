@@ -8,7 +8,7 @@ use poletop_plan::permit::{ForGateways, in_batches};
 
 use crate::Keeper;
 
-const SUMMONS_BYTES: usize = 1_000;
+pub const SUMMONS_BYTES: usize = 1_000;
 /// Holders are summoned this often, for each datagram that it takes to name them.
 const SUMMONS_GAP: Duration = Duration::from_millis(400);
 /// The same, once none has come or gone for [`HOPEFUL`]. Some gateways are gone for good.

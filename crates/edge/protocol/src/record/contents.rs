@@ -2,8 +2,9 @@
 
 use poletop_plan::kept::SavedState;
 use poletop_plan::{Contact, KeyId, Signatures};
-use poletop_protocol::message::encode;
-use poletop_protocol::record::{LONGEST, Record};
+
+use super::{LONGEST, Record};
+use crate::message::encode;
 
 /// The places of the pieces. Only the first bytes of a signature change with what is signed, and the rest is its certificate.
 const SIGNATURE: u32 = 0;
@@ -18,7 +19,7 @@ const LONGEST_SIGNATURE: usize = 8 << 10;
 pub struct Memory {
     /// So that an empty disk can find them by way of its pole.
     pub hosts: Vec<Contact>,
-    /// The newest stamp of a command that cannot be read back, or 0. See `sent`.
+    /// The newest stamp of a command that cannot be read back, or 0. See the gateway's `sent`.
     pub last_command: u64,
     /// Those that have been set.
     pub rows: Vec<SavedState>,

@@ -1,10 +1,13 @@
-//! A gateway's *record*: what its hosts and its pole keep in memory for it, in case its disk turns out to be old or empty.
+//! A gateway's *record*: what its hosts and its pole keep for it, in case its disk turns out to be old or empty, or it dies for good.
 //!
-//! To a controller it is only numbered pieces. A [`Patch`] names the record that it changes, so a gateway cannot replace
+//! To a host it is only numbered pieces. A [`Patch`] names the record that it changes, so a gateway cannot replace
 //! one that it has not read, and a patch that comes late or twice does nothing.
+
+pub mod contents;
 
 use std::collections::BTreeMap;
 
+use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::message::encode;
@@ -23,6 +26,13 @@ pub enum RecordTalk {
     /// From a gateway that does not know the record of that name.
     Show,
     Shown(Record),
+    /// The keepers want these gateways' records. It goes from the leader's board to each depot, which is to pass it on to its poles.
+    Wanted {
+        gateways: Vec<NodeId>,
+        is_to_pass_on: bool,
+    },
+    /// In reply, to each keeper's board.
+    Of(NodeId, Record),
 }
 
 /// No piece is empty.
@@ -84,7 +94,17 @@ pub struct Kept {
     name: Name,
 }
 
+impl From<Record> for Kept {
+    fn from(record: Record) -> Kept {
+        Kept { name: record.name(), record }
+    }
+}
+
 impl Kept {
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
     pub fn name(&self) -> Name {
         self.name
     }
@@ -104,7 +124,7 @@ impl Kept {
                 Some(RecordTalk::Has(self.name))
             }
             RecordTalk::Show => Some(RecordTalk::Shown(self.record.clone())),
-            RecordTalk::Has(_) | RecordTalk::Shown(_) => None,
+            _ => None,
         }
     }
 }
