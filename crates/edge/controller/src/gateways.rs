@@ -197,7 +197,14 @@ impl Gateways {
     }
 
     /// `record` names the one that is kept for it here.
-    pub fn hear_check_in(&mut self, sender: Sender, check_in: &CheckIn, record: record::Name, stock: &Stock, out: &mut Outside) {
+    pub fn hear_check_in(
+        &mut self,
+        sender: Sender,
+        check_in: &CheckIn,
+        record: record::Name,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
         let gateway = sender.id;
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
         let slices = stock.shelf.spares().chain(stock.current());

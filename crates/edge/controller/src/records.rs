@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_plan::NodeId;
 use poletop_plan::directive::FromTheField;
 use poletop_protocol::Message;
-use poletop_protocol::edge::Post;
 use poletop_protocol::link::Sender;
 use poletop_protocol::record::{Kept, Name, Record, RecordTalk, contents};
 
@@ -48,7 +47,9 @@ impl Controller {
         }
         match reply {
             // A jump may be waiting for it.
-            Some(has @ RecordTalk::Has(_)) => out.links.send_copies(gateway, Message::Record(has), out.links.is_lossy()),
+            Some(has @ RecordTalk::Has(_)) => {
+                out.links.send_copies(gateway, Message::Record(has), out.links.is_lossy())
+            }
             Some(shown) => out.links.send(gateway, Message::Record(shown)),
             None => out.counters.forged += 1,
         }

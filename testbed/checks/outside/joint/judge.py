@@ -109,13 +109,11 @@ class Record:
         )
 
     def has_lost_both_copies(self, write: Event, until: float) -> bool:
-        """A jump is at first only on its gateway's disk and at one host. By the end of a lull the keepers must have it."""
+        """A jump is at first only on the disks of its gateway and of one host. By the end of a lull the keepers must have it."""
         until = min([until, *(t for t, _ in self.settled if t > write["t"])])
         harms = [it for it in self.of("kill") + self.of("disk") if write["t"] < it["t"] < until]
-        has_lost_its_disk = any(
-            it["node"] == f"bus/{write['bus']}" and it.get("disk", "same") != "same" for it in harms
-        )
-        return has_lost_its_disk and any(it["node"] == write["host"] for it in harms)
+        lost = {it["node"] for it in harms if it.get("disk", "same") != "same"}
+        return {f"bus/{write['bus']}", write["host"]} <= lost
 
 
 def last_taken(samples: list[Event], t: float, stamp: float = inf) -> float:

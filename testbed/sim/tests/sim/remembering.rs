@@ -26,7 +26,7 @@ fn tripped_unknown_to_the_keepers(length: f64) -> Stage {
 fn assert_stays_tripped(stage: Stage) {
     let outcome = stage.play();
     let (cuts, writes) = (cuts(&outcome, "f1i1"), Vec::from_iter(outcome.writes("limit", "f1i1")));
-    assert!(matches!(cuts[..], [3.0..4.0, .., 12.0..]), "{writes:?}");
+    assert!(matches!(cuts[..], [3.0..4.0, .., (12.0..)]), "{writes:?}");
     assert!(writes.iter().all(|it| outcome.seconds(it.at) < cuts[0] || it.value.to_f64() == 0.0), "{writes:?}");
 }
 

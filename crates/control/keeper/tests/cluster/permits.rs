@@ -416,9 +416,14 @@ fn a_release_waits_for_what_the_holders_hosts_remember() {
         let tripped = set(state("f1i1"), Number::ONE, &cluster.permit(OLD));
         cluster.save(move_to(NEW));
         let leader = cluster.settle(3);
-        SUBMIT
+        cluster.send_as("ann", leader, Change::Release { devices: vec!["inverter/f1i1".into()] });
         cluster.run_for(seconds(1));
-        assert!(cluster.for_gateways.iter().any(|it| matches!(it, ForGateways::Recollect(all) if *all == [NodeId::of(OLD)])));
+        assert!(
+            cluster
+                .for_gateways
+                .iter()
+                .any(|it| matches!(it, ForGateways::Recollect(all) if *all == [NodeId::of(OLD)]))
+        );
         cluster.boards[leader].keeper.as_mut().unwrap().handle_remembered(NodeId::of(gateway), vec![tripped]);
         cluster.run_for(seconds(2));
         assert!(cluster.may_write(NEW));

@@ -79,9 +79,10 @@ impl States {
 
     /// A state that is no longer `kept` may be so again. Once it has left the row that it had, it must not go back to that.
     fn reset_former_rows(&mut self, out: &mut Outside) {
-        for state in self.states.iter().filter(|state| state.spec.kind == StateKind::Plain) {
+        for state in self.states.iter().filter(|it| it.spec.kind == StateKind::Plain && it.has_been_commanded) {
             let row = self.keeping.rows.find(&state.device, &state.name);
-            let former = row.filter(|row| row.stamp.revision() < self.assigned && self.keeping.may_have(&row.device, out));
+            let former =
+                row.filter(|row| row.stamp.revision() < self.assigned && self.keeping.may_have(&row.device, out));
             let former = former.and_then(|row| in_order_of(&state.spec, &row.columns));
             if former.is_some_and(|former| former != state.starts() && !state.has_row(&former)) {
                 let starts = state.columns.iter().cloned().zip(state.starts()).collect();

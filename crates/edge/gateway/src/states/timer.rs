@@ -15,9 +15,9 @@ use poletop_plan::{Input, Output, OutputKind, Revision, StateSpec, TimedAtom};
 use poletop_protocol::timing::{DATING_ERROR, PATIENCE, REMEMBERED, TICK, UNWATCHED};
 
 use super::{Evidence, FINE, State, States, fine, within};
+use crate::Instant;
 use crate::outside::Outside;
 use crate::rollout::OVERLAP;
-use crate::Instant;
 
 /// What a state has besides if it is a timer.
 pub(super) struct Timer {
