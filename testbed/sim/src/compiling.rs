@@ -57,7 +57,9 @@ impl Compiler {
             let (compiled, planned) = self.run(job);
             let share = self.gateways.map(|all| planned as f64 / all as f64).filter(|&share| share < 1.0);
             let usual = SETTING_UP + share.map_or(self.for_all_rows, |share| self.for_all_rows.mul_f64(share));
-            around.agenda.at(at + usual.mul_f64(luck), Event::Keeper(by, Box::new(KeeperInput::Compiled(compiled))));
+            around
+                .agenda
+                .at(at + usual.mul_f64(luck), Event::Keeper(by, Box::new(KeeperInput::Compiled(compiled.into()))));
         }
     }
 

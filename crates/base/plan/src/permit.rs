@@ -371,8 +371,7 @@ impl KeptRows {
 }
 
 impl SentCommand {
-    /// Takes the place of the gateway once the device has left the grid. A move can give one switch another address, but an
-    /// id that comes back may well be other equipment. So any gateway then goes by the command's place.
+    /// Takes the place of the gateway once the device has left the grid, so that its command raises no alarm until it is back.
     pub const BEFORE_A_REMOVAL: NodeId = NodeId(0);
 
     /// The record of an output that has no command in force.

@@ -40,17 +40,9 @@ pub struct Hold<Time> {
     /// not to be actuated again.
     pub may_be_in_force: bool,
     /// What became of it then, if it went to equipment that cannot be read back. It is not sent there again.
-    pub earlier: Option<Earlier>,
+    pub earlier: Option<Sending>,
     /// That of the command, if the program numbers them.
     pub number: Option<Number>,
-}
-
-/// A command that was given before its output entered service at this gateway.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Earlier {
-    pub sending: Sending,
-    /// Another gateway sent it. Another place may then be the same equipment by another address, or may not.
-    pub is_moved: bool,
 }
 
 /// A command's way to an output that cannot be read back.

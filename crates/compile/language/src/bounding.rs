@@ -1,14 +1,17 @@
 //! Which rules bound an output's fail-safe value, though they are not `failsafe` rules. Under a `take`, each does that a
 //! gateway can work out with no sensor and no host, so that losing those lifts no limit which never depended on them.
 //!
-//! What a gateway then knows are its devices' *own rows*: those of their schedules, states and timers.
+//! What a gateway then knows are its devices' *own rows*: those of their schedules, states and timers. It also has the states and timers
+//! of each device's bus, unless the grid puts the two behind different gateways. Those rows then count as missing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::dependence::Dependence;
 use crate::unfolding::Found;
 use crate::{Atom, Compare, Expr, HeadTerm, Kind, LIMIT, Number, Program, Relation, RelationId, Role, Rule, RuleId};
-use crate::{Take, Term};
+use crate::{Column, Take, Term, Type};
+
+const BUS: &str = "bus";
 
 /// The rules by which devices' own rows bound their fail-safes.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +29,8 @@ pub(crate) struct OwnRows<'p> {
     program: &'p Program,
     /// By relation: any column that names that device. A recursion has none.
     device_columns: Vec<Option<usize>>,
+    /// Those that count as a device's own if they are its bus's.
+    of_its_bus: Option<Box<OwnRows<'p>>>,
 }
 
 impl Program {
@@ -34,8 +39,21 @@ impl Program {
         self.is_under_a_take(rule) && rule.reads().all(|atom| !self.relations[atom.relation].live)
     }
 
+    /// The states and timers of buses that could bound a fail-safe.
+    pub fn states_of_buses(&self) -> impl Iterator<Item = RelationId> {
+        let is_one = |it: &Relation| is_a_bounding_state(it) && self.table_of(it) == Some(BUS);
+        (0..self.relations.len()).filter(move |&id| is_one(&self.relations[id]))
+    }
+
+    /// If this is a table of devices that are each on a bus: the column that says which.
+    pub fn bus_column(&self, table: RelationId) -> Option<usize> {
+        let table = Some(&self.relations[table]).filter(|it| self.is_type(table) && it.name != BUS)?;
+        let names_a_bus = |it: &Column| matches!(it.ty, Type::Id(bus) if self.relations[bus].name == BUS);
+        table.columns.iter().position(|it| it.name == BUS && names_a_bus(it))
+    }
+
     pub fn own_bounds(&self) -> OwnBounds {
-        let [scheduled, all] = [OwnRows::of_schedules(self), OwnRows::of_all(self)];
+        let [scheduled, all] = [OwnRows::of_schedules(self), OwnRows::with_buses(self)];
         let is_one = |&id: &RuleId| {
             let rule = &self.rules[id];
             let own = if self.is_bounded_by_states(rule.head) { &all } else { &scheduled };
@@ -59,7 +77,7 @@ impl Program {
     /// The [unfoldings](Program::unfoldings) by which a fact or an own row does so.
     pub(crate) fn unfolded_bounds(&self) -> Found<Rule> {
         let mut found = Found::default();
-        for (own, by_states) in [(OwnRows::of_schedules(self), false), (OwnRows::of_all(self), true)] {
+        for (own, by_states) in [(OwnRows::of_schedules(self), false), (OwnRows::with_buses(self), true)] {
             let is_a_cause = |it: &Relation| is_an_order(it) || by_states && is_a_bounding_state(it);
             let is_to_unfold = |it: &Rule| self.is_under_a_take(it) && self.is_bounded_by_states(it.head) == by_states;
             let earlier = found.all.len();
@@ -176,18 +194,26 @@ fn is_a_bounding_state(relation: &Relation) -> bool {
     relation.is_state() && !relation.stands
 }
 
+fn is_a_row_of_its_gateway(relation: &Relation) -> bool {
+    relation.role == Role::Schedule || is_a_bounding_state(relation)
+}
+
 impl<'p> OwnRows<'p> {
     pub fn of_schedules(program: &'p Program) -> Self {
-        OwnRows::of(program, |it| it.role == Role::Schedule)
+        OwnRows::of(program, |it| it.role == Role::Schedule, None)
     }
 
     pub fn of_all(program: &'p Program) -> Self {
-        OwnRows::of(program, |it| it.role == Role::Schedule || is_a_bounding_state(it))
+        OwnRows::of(program, is_a_row_of_its_gateway, None)
     }
 
-    fn of(program: &'p Program, is_own: impl Fn(&Relation) -> bool) -> Self {
+    fn with_buses(program: &'p Program) -> Self {
+        OwnRows::of(program, is_a_row_of_its_gateway, Some(OwnRows::of(program, is_a_bounding_state, None).into()))
+    }
+
+    fn of(program: &'p Program, is_own: impl Fn(&Relation) -> bool, of_its_bus: Option<Box<Self>>) -> Self {
         let device_columns = program.relations.iter().map(|it| is_own(it).then_some(0)).collect();
-        let mut own = OwnRows { program, device_columns };
+        let mut own = OwnRows { program, device_columns, of_its_bus };
         for stratum in program.strata.iter().filter(|stratum| !stratum.recursive) {
             let (view, rules) = (stratum.relations[0], stratum.rules.iter().map(|&id| &program.rules[id]));
             let columns = &program.relations[view].columns;
@@ -209,14 +235,31 @@ impl<'p> OwnRows<'p> {
     /// Whether each live atom of the rule is about the own rows of the device in this column of its head.
     fn keeps_to(&self, rule: &Rule, column: usize) -> bool {
         let needed = rule.atoms.iter().filter(|atom| !self.program.is_timed_in(rule, atom)).chain(&rule.negated);
-        needed.filter(|atom| self.program.relations[atom.relation].live).all(|atom: &Atom| {
-            let read = match self.device_columns[atom.relation].map(|column| &atom.terms[column]) {
-                Some(Term::Variable(variable)) => Expr::Variable(*variable),
-                Some(Term::Literal(id)) => Expr::Literal(id.clone()),
-                Some(Term::Any) | None => return false,
-            };
-            matches!(&rule.terms[column], HeadTerm::Expr(own) if equals_of(rule, read).contains(own))
+        let is_the_device =
+            |term: Expr| matches!(&rule.terms[column], HeadTerm::Expr(own) if equals_of(rule, term).contains(own));
+        let is_its_bus = |bus: Expr| {
+            let bus = equals_of(rule, bus);
+            rule.atoms.iter().any(|atom| {
+                let named = self.program.bus_column(atom.relation).and_then(|column| value_of(&atom.terms[column]));
+                named.is_some_and(|it| bus.contains(&it)) && value_of(&atom.terms[0]).is_some_and(is_the_device)
+            })
+        };
+        needed.filter(|atom| self.program.relations[atom.relation].live).all(|atom| {
+            self.device_in(atom).is_some_and(is_the_device)
+                || self.of_its_bus.as_ref().and_then(|it| it.device_in(atom)).is_some_and(is_its_bus)
         })
+    }
+
+    fn device_in(&self, atom: &Atom) -> Option<Expr> {
+        value_of(&atom.terms[self.device_columns[atom.relation]?])
+    }
+}
+
+fn value_of(term: &Term) -> Option<Expr> {
+    match term {
+        Term::Variable(variable) => Some(Expr::Variable(*variable)),
+        Term::Literal(id) => Some(Expr::Literal(id.clone())),
+        Term::Any => None,
     }
 }
 

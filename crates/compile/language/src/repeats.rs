@@ -39,7 +39,7 @@ impl Program {
     }
 
     /// Whether any rule gives the state a `rate`.
-    pub(crate) fn ramps(&self, state: RelationId) -> bool {
+    pub fn ramps(&self, state: RelationId) -> bool {
         let is_a_rate = |rule: &Rule| {
             self.relations[rule.head].role == Role::Commands { state }
                 && rule.terms.last().is_some_and(|verb| *verb.expr() == Expr::number(Number::ZERO))

@@ -29,7 +29,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use indexmap::IndexMap;
-use poletop_language::{Kind, Number, OwnBounds, Program, RelationId, RuleId, Take, Type};
+use poletop_language::{Kind, Model, Number, OwnBounds, Program, RelationId, RuleId, Take, Type};
 use rustc_hash::FxBuildHasher;
 
 use clause::Clause;
@@ -59,6 +59,7 @@ pub struct Reference<'p> {
     failsafes: Failsafes<'p>,
     /// The rules that bound those by their device's own rows.
     own_bounds: OwnBounds,
+    model: &'p Model,
     latches: BTreeMap<RuleId, Take>,
     left_out: LeftOut,
 }

@@ -123,6 +123,7 @@ impl<'p> Reference<'p> {
             scopes: OnceLock::new(),
             failsafes,
             own_bounds: program.own_bounds(),
+            model,
             latches: program.latches(),
             left_out,
         })

@@ -16,6 +16,8 @@ pub struct Run<'r, 'p> {
     pub(crate) tables: Tables<'p>,
     /// The same, but outputs have only the candidates by which own rows bound their fail-safes. `None` if no rule does so.
     bounds: Option<Tables<'p>>,
+    /// The same with no row of any bus, if some device is behind another gateway than its bus.
+    bounds_apart: Option<Tables<'p>>,
     marks: Vec<Mark<'p>>,
     /// By skeleton node: one of the marks that it could depend on.
     pub(crate) marked: Vec<Option<u32>>,
@@ -78,6 +80,11 @@ impl<'p> Reference<'p> {
             }
         }
         let bounds = (!self.own_bounds.rules.is_empty()).then(|| self.bounds(derivation.tables.clone()));
+        let bounds_apart = (bounds.is_some() && !self.model.apart.is_empty()).then(|| {
+            let mut tables = derivation.tables.clone();
+            self.program.states_of_buses().for_each(|state| tables[state] = self.statics[state].clone());
+            self.bounds(tables)
+        });
         for (clauses, levels) in self.strata.iter().zip(&self.sweeps) {
             match levels {
                 Some(levels) => derivation.sweep(clauses, levels),
@@ -100,8 +107,34 @@ impl<'p> Reference<'p> {
         }));
         let marked_through_states = self.skeleton.spread_through_states(marks.iter().map(missing));
         let (tables, (latched, overrides)) = (derivation.tables, Default::default());
-        let run = Run { reference: self, tables, bounds, marks, marked, marked_through_states, latched, overrides };
+        let run = Run {
+            reference: self,
+            tables,
+            bounds,
+            bounds_apart,
+            marks,
+            marked,
+            marked_through_states,
+            latched,
+            overrides,
+        };
         if run.marks.is_empty() { run } else { Run { latched: run.find_latched(), ..run } }
+    }
+
+    /// The bus whose states may bound this device's fail-safes, if there is one.
+    pub fn bus_beside(&self, output: &str, device: &str) -> Option<&str> {
+        let output = self.program.relation_named(output).filter(|&it| !self.is_apart(it, device))?;
+        let (table, row) = self.row_of(output, device).filter(|_| self.program.states_of_buses().next().is_some())?;
+        Some(self.model.rows[table][row][self.program.bus_column(table)?].as_text()?)
+    }
+
+    fn is_apart(&self, output: RelationId, device: &str) -> bool {
+        self.row_of(output, device).is_some_and(|row| self.model.apart.contains(&row))
+    }
+
+    fn row_of(&self, output: RelationId, device: &str) -> Option<(RelationId, usize)> {
+        let table = self.program.relations[output].device_table()?;
+        Some((table, self.model.row_of(table, device)?))
     }
 
     /// Runs the rules that bound fail-safes, on tables that have only readings and static rows.
@@ -144,7 +177,8 @@ impl<'p> Run<'_, 'p> {
     pub fn failsafe(&self, output: &str, device: &str) -> Option<Number> {
         let (program, declared) = (self.reference.program, self.reference.failsafe(output, device)?);
         let output = program.relation_named(output)?;
-        let Some(bounds) = &self.bounds else { return Some(declared) };
+        let apart = self.bounds_apart.as_ref().filter(|_| self.reference.is_apart(output, device));
+        let Some(bounds) = apart.or(self.bounds.as_ref()) else { return Some(declared) };
         Some(match (choose(program, bounds, output, device), program.relations[output].kind) {
             (Ok(bound), Kind::Output { take: Some(Take::Max) }) => declared.max(bound),
             (Ok(bound), _) => declared.min(bound),

@@ -52,8 +52,6 @@ struct Entry {
     sending: Option<Sending>,
     /// When a driver said so, if it is not only an earlier record.
     told: Option<Duration>,
-    /// Another gateway sent it, and its place has yet to be compared with this one's.
-    is_moved: bool,
     /// It is pending, and the gateway has recorded that.
     is_recorded: bool,
     /// Once it has arrived, the output is written no more.
@@ -112,9 +110,8 @@ impl Ledger {
         outputs.insert(
             name,
             Entry {
-                sending: earlier.map(|earlier| earlier.sending),
+                sending: earlier,
                 told: None,
-                is_moved: earlier.is_some_and(|earlier| earlier.is_moved),
                 is_recorded: false,
                 write,
                 findings,
@@ -336,13 +333,11 @@ impl Ledger {
         });
     }
 
-    /// The output is now at this place. A command that went to another has yet to be sent, unless another gateway sent it.
-    /// Then nobody knows whether this is the same equipment.
+    /// The output is now at this place. If its command went to another, nobody knows whether this is the same equipment.
     pub fn note_place(&self, name: &OutputName, place: impl Fn() -> u64) {
         self.update(name, |entry| {
-            let is_moved = std::mem::take(&mut entry.is_moved);
             if let Some(elsewhere) = entry.sending.take_if(|it| it.place.is_some_and(|old| old != place())) {
-                let is_in_doubt = is_moved && elsewhere.delivery != Delivery::Failed;
+                let is_in_doubt = !matches!(elsewhere.delivery, Delivery::Failed | Delivery::Pending);
                 entry.sending = is_in_doubt.then_some(Sending { delivery: Delivery::Unknown, place: None });
                 (entry.arrived, entry.in_doubt, entry.failures, entry.is_recorded) = (None, None, 0, false);
             }

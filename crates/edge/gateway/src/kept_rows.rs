@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::kept::{Drops, SavedState, Series, Stamp, Writer};
+use poletop_plan::kept::{Drops, Memo, SavedState, Series, Stamp, Writer};
 use poletop_plan::{DeviceName, Revision};
 
 use crate::by_device::{ByDevice, OfDevice};
@@ -43,6 +43,11 @@ impl Rows {
 
     pub fn find(&self, device: &DeviceName, name: &str) -> Option<&SavedState> {
         self.rows.find(device, |row| *row.name == *name)
+    }
+
+    /// What the output's command was last given under, unless some state may have begun afresh since.
+    pub fn given_under(&self, device: &DeviceName, output: &str) -> Option<Number> {
+        Memo::GivenUnder.of(self.find(device, output).filter(|row| !self.drops.has_any_after(row.stamp.revision()))?)
     }
 
     /// Forgets the rows that these void, and takes no such row from now on.

@@ -1,11 +1,12 @@
 //! Sends each `hold` command to an output that cannot be read back at most once, through any crash, lost disk or move.
 //!
-//! The driver asks before it sends one, and is cleared once the disk or the keepers have its record. The keepers hear of each
+//! The driver asks before it sends one, and is cleared once the disk and a host, or the keepers, have its record. The keepers hear of each
 //! record in the background, and every permit has what they know. A record also says whose disk may have later ones, and is
 //! opened in this gateway's name as soon as the output enters service. So a start can tell these apart:
 //!
 //! - The keepers have no record, or one that its last gateway has closed. Nothing else has been sent.
-//! - The disk's record is at least as new as theirs. It has all that was sent, unless a host remembers a newer.
+//! - The disk's record is at least as new as theirs. It has all that was sent, unless a host remembers a newer. If none remembers
+//!   any, the disk may have been put back, so any other command than its last is withheld.
 //! - Theirs is open, and newer. Later commands may be [lost](Later::Lost), so the one that stands is withheld, even if it is the last that is known.
 //!
 //! A command that is withheld, or unanswered, has an [unknown](Delivery::Unknown) outcome until it ends or an operator settles it.
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::permit::{Later, Permit, SentCommand, SentCommands, VERSIONS_IN_A_PERMIT};
-use poletop_plan::write::{Delivery, Earlier, Sending};
+use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId};
 use poletop_protocol::timing::PATIENCE;
 
@@ -50,29 +51,27 @@ impl Given {
 }
 
 /// What an output is recorded to have been sent.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Recalled {
     /// The last command that is known, unless that has ended.
-    pub last: Option<(Given, Earlier)>,
+    pub last: Option<(Given, Sending)>,
     /// Whether others may have been sent since.
     pub is_lost: bool,
 }
 
 impl Recalled {
     /// What has become of this command, which the rules give.
-    pub fn outcome_of(&self, given: Given) -> Earlier {
-        let unknown = Earlier { sending: Sending { delivery: Delivery::Unknown, place: None }, is_moved: false };
+    pub fn outcome_of(&self, given: Given) -> Sending {
+        let unknown = Sending { delivery: Delivery::Unknown, place: None };
         // A lost command may have undone the last that is known. Only an operator's order to send it is newer than the loss.
-        let is_newest = |earlier: Earlier| !self.is_lost || earlier.sending.delivery == Delivery::Failed;
+        let is_newest = |earlier: Sending| !self.is_lost || earlier.delivery == Delivery::Failed;
         match self.last.filter(|&(last, earlier)| last.value == given.value && is_newest(earlier)) {
             Some((last, earlier))
                 if !last.is_interrupted && last.number.zip(given.number).is_none_or(|(old, new)| old == new) =>
             {
                 earlier
             }
-            Some((_, earlier)) => {
-                Earlier { sending: Sending { delivery: Delivery::Unknown, ..earlier.sending }, ..earlier }
-            }
+            Some((_, earlier)) => Sending { delivery: Delivery::Unknown, ..earlier },
             None => unknown,
         }
     }
@@ -85,11 +84,10 @@ fn find<'a>(records: &'a [SentCommand], device: &DeviceName, output: &str) -> Op
 /// `None` if the device is known to have no command in force.
 pub fn recall(device: &DeviceName, output: &str, out: &Outside) -> Option<Recalled> {
     let record = find(&out.disk.saved().commands, device, output)?;
-    let last = record.in_force.map(|(value, sending, gateway)| {
-        let is_moved = ![NodeId::of(&out.name), SentCommand::BEFORE_A_REMOVAL].contains(&gateway);
+    let last = record.in_force.map(|(value, sending, _)| {
         let delivery = if sending.delivery == Delivery::Pending { Delivery::Unknown } else { sending.delivery };
         let given = Given { value, number: record.number, is_interrupted: record.is_interrupted };
-        (given, Earlier { sending: Sending { delivery, ..sending }, is_moved })
+        (given, Sending { delivery, ..sending })
     });
     Some(Recalled { last, is_lost: record.later == Later::Lost }).filter(|it| it.is_lost || it.last.is_some())
 }
@@ -165,6 +163,10 @@ pub struct Witness {
     /// From the first permit until it may write: the stamps that only a record which it lacks can have, and whether a host has one.
     unaccounted: Option<Range<u64>>,
     lacks_a_record: bool,
+    /// Whether the disk had any at the start.
+    had_records: bool,
+    /// The newest stamp that a host has. Without that, a disk that is put back could pass for the newest.
+    copied: u64,
     is_stopped: bool,
 }
 
@@ -183,6 +185,7 @@ impl Witness {
         let (me, mut merged) = (NodeId::of(&out.name), out.disk.saved().commands.clone());
         if self.known.is_none() {
             // A disk has all that was recorded under permits before its last, though it may have forgotten those devices.
+            self.had_records = newest_stamp(&merged) > 0;
             let known = newest_stamp(&merged).max(newest_stamp(commands));
             let first = (known + 1).max(out.disk.saved().number.saturating_mul(VERSIONS_IN_A_PERMIT));
             self.unaccounted = Some(first..number * VERSIONS_IN_A_PERMIT);
@@ -253,11 +256,13 @@ impl Witness {
         self.theirs(name).is_some_and(|theirs| warns_of_later_commands(theirs, NodeId::of(&out.name)))
     }
 
-    /// A running gateway needs no keeper, so the disk will do if they are lost just as the output enters service.
+    /// A running gateway needs no keeper, so the disk and a host will do if they are lost just as the output enters service.
     fn is_recorded(&self, name: &OutputName, own: &SentCommand, edition: u64, out: &mut Outside) -> bool {
         let mut has_waited = || self.opened.get(name).is_none_or(|&opened| out.has_come(opened + PATIENCE));
         self.theirs(name).is_some_and(|theirs| theirs.stamp >= own.stamp)
-            || (has_waited() || self.is_open_with_the_keepers(name, out)) && out.disk.has_synced(edition)
+            || (has_waited() || self.is_open_with_the_keepers(name, out))
+                && out.disk.has_synced(edition)
+                && self.copied >= own.stamp
     }
 
     /// Tells the driver of each command that it may now send.
@@ -330,14 +335,13 @@ impl Gateway {
     }
 
     pub(crate) fn record_commands(&mut self) {
-        let Gateway { permits, devices, kept, is_write_only, out, .. } = self;
+        let Gateway { permits, devices, kept, hosts, is_write_only, out, .. } = self;
         for (device, output) in permits.witness.hear_hosts(kept.last_commands.values().copied(), out) {
             devices.outputs.recall_afresh(&device, &output, out.now);
         }
-        for port in
-            devices.outputs.ports().iter().filter(|port| port.is_hold() && is_write_only(&port.device, &port.name))
-        {
+        for port in devices.outputs.held_ports().filter(|port| is_write_only(&port.device, &port.name)) {
             let name = (port.device.clone(), port.name.clone());
+            port.held.remembered = devices.states.note_given_under((&name.0, &name.1), port.held.given_under(), out);
             if permits.rights.names(&port.device) && !permits.witness.opened.contains_key(&name) {
                 permits.witness.open(name, out);
             }
@@ -346,7 +350,12 @@ impl Gateway {
         let is_starting = witness.unaccounted.is_some() || witness.lacks_a_record;
         if is_starting && devices.outputs.ports().iter().any(|port| port.right == Right::Write) {
             (witness.unaccounted, witness.lacks_a_record) = (None, false);
+            let is_unproved = witness.had_records && !kept.holders.knew_of_a_command();
+            for port in devices.outputs.held_ports().filter(|port| is_write_only(&port.device, &port.name)) {
+                port.held.is_unproved = is_unproved;
+            }
         }
+        witness.copied = kept.holders.last_command(hosts);
         witness.clear_recorded_commands(out);
     }
 }

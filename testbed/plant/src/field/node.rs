@@ -374,7 +374,7 @@ impl FieldGateway {
 
     /// As a driver does with a command to a device that cannot be read back. Gives a time to be woken.
     pub fn announce(&mut self, now: Time, write: &Write) -> Option<Time> {
-        let earlier = write.hold?.earlier.map(|it| it.sending.delivery).filter(|&it| it != Delivery::Failed);
+        let earlier = write.hold?.earlier.map(|it| it.delivery).filter(|&it| it != Delivery::Failed);
         self.tell(now, write, earlier.unwrap_or(Delivery::Pending))
     }
 

@@ -45,7 +45,7 @@ pub enum Input {
 pub enum KeeperInput {
     Message(NodeId, Vec<u8>),
     Synced,
-    Compiled(poletop_keeper::Compiled),
+    Compiled(Box<poletop_keeper::Compiled>),
     Done(poletop_keeper::Done),
     Submit(Ticket, Box<Request>),
     Read(Ticket),

@@ -267,7 +267,7 @@ fn hand_over(input: KeeperInput, keeper: &mut Keeper, disk: &mut Disk) {
     match input {
         KeeperInput::Message(from, bytes) => keeper.handle_message(from, bytes),
         KeeperInput::Synced => keeper.handle_written(disk.sync_record()),
-        KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
+        KeeperInput::Compiled(compiled) => keeper.handle_compiled(*compiled),
         KeeperInput::Done(done) => keeper.handle_done(done),
         KeeperInput::Submit(ticket, request) => keeper.submit(ticket, *request),
         KeeperInput::Found(found) => keeper.handle_found(found),

@@ -32,9 +32,9 @@ fn handed_over(outcome: &Outcome) -> f64 {
     outcome.seconds(outcome.writes("edition", "f1i1").find(is_new).unwrap().at)
 }
 
-/// Nothing that the gateway is then told has the device, and it has no memory of it.
+/// Only its permit then tells the gateway of the device.
 #[test]
-fn known_issue_a_device_that_is_removed_while_its_gateway_loses_its_disk_is_failed_safe_at_once() {
+fn a_device_that_is_removed_while_its_gateway_loses_its_disk_is_failed_safe_at_once() {
     let mut stage = Stage::village("curtail", 24.0).attached(poletop_language::Attachment::Standard);
     stage.0.program.text += "lease 20 s.";
     let grid = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "new,f1b5,");
@@ -42,8 +42,7 @@ fn known_issue_a_device_that_is_removed_while_its_gateway_loses_its_disk_is_fail
     let stage = remodel(crate::field::with_fault(stage, 1.0, wipe, 2.0), 1.5, grid);
     let outcome = Outcome::unchecked(crate::outcome::simulate(&stage.0, Default::default()).unwrap());
     let lapse = outcome.writes("limit", "f1i1").find(|it| it.source == poletop_record::Source::Lapse).unwrap();
-    let issue = poletop_known::Issue { measure: "seconds until its fail-safe", right: 8.0, worst: 21.0 };
-    issue.is(outcome.seconds(lapse.at));
+    assert!(outcome.seconds(lapse.at) <= 8.0, "{lapse:?}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use poletop_scenario::{Disk, Fault, Who};
 
 use crate::field::with_fault;
 use crate::stage::{KILL, Stage, named};
-use crate::states::{cuts, swell, village};
+use crate::states::{cut_off_f1b5, cuts, swell, village};
 
 const LATCH: &str = "
     state trip(inverter; x: 0..1 starts 0) at inverter kept.
@@ -35,4 +35,21 @@ fn a_trip_outlasts_its_gateways_disk_and_a_restart_of_all_its_hosts() {
     let stage = tripped_unknown_to_the_keepers(30.0);
     let hosts: Who = named(&stage.hosts_of("bus/f1b5"));
     assert_stays_tripped(with_fault(stage.fault(6.0, KILL, hosts, 3.0), 6.0, Fault::Kill { disk: Disk::Empty }, 4.0));
+}
+
+#[test]
+fn a_buses_latch_or_timer_holds_its_inverter_while_the_hosts_are_away() {
+    let latch = "state trip(bus; x: 0..1 starts 0) at bus kept. next trip(B, 1) if high(B).";
+    for rules in [
+        format!("{latch} limit(I, 0) if inverter(I, B), trip(B, 1)."),
+        format!("{latch} off(I) if inverter(I, B), trip(B, 1). limit(I, 0) if off(I)."),
+        "limit(I, 0) if inverter(I, B), high(B) for 2 s.".to_owned(),
+    ] {
+        let mut stage =
+            village(&format!("high(B) if voltage(B, V), V > 1.2. limit(I, 5) if inverter(I, _). {rules}"), 18.0);
+        swell(&mut stage, 1.0, 99.0);
+        let outcome = cut_off_f1b5(stage, 6.0, 5.0).play();
+        let later = Vec::from_iter(outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 5.0));
+        assert!(!later.is_empty() && later.iter().all(|it| it.value.to_f64() == 0.0), "{rules}: {later:?}");
+    }
 }

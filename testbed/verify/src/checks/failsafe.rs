@@ -21,7 +21,7 @@ use crate::tally::Tally;
 const UNFINISHED: Duration = Duration::from_secs(2);
 
 /// One device's present rows, by schedule or state.
-type Rows<'a> = BTreeMap<&'a str, &'a [Number]>;
+type Rows<'a> = BTreeMap<(&'a str, &'a str), &'a [Number]>;
 
 pub struct Failsafes<'a> {
     cases: BTreeMap<Revision, Vec<(History<'a>, &'a Write)>>,
@@ -89,12 +89,14 @@ impl<'a> Failsafes<'a> {
             let mut failsafes = Vec::from_iter(reference.failsafe(output, device));
             if scheduled.contains(output) && write.revision == prepared.revision {
                 let under = |rows: &Rows| {
-                    let inputs = rows
-                        .iter()
-                        .map(|(&name, values)| (name.to_owned(), [((*device).into(), values.to_vec())].into()));
-                    reference.evaluate(&Readings { inputs: inputs.collect() }).failsafe(output, device)
+                    let mut readings = Readings::default();
+                    for (&(name, device), values) in rows {
+                        readings.inputs.entry(name.to_owned()).or_default().insert(device.into(), values.to_vec());
+                    }
+                    reference.evaluate(&readings).failsafe(output, device)
                 };
-                let possible = self.rows_behind(device, write).into_iter();
+                let bus = reference.bus_beside(output, device);
+                let possible = self.rows_behind([Some(device), bus], write).into_iter();
                 failsafes = possible
                     .filter_map(|rows| *known.entry((output, device, rows)).or_insert_with_key(|key| under(&key.2)))
                     .collect();
@@ -118,18 +120,20 @@ impl<'a> Failsafes<'a> {
             && self.overrides.imposed.iter().any(|it| it.terms.is_a_stop() && it.operation.sent <= write.at)
     }
 
-    /// What each start of a gateway had last offered of the device's schedules and states, if its lease could have lasted until the write.
+    /// What each start of a gateway had last offered of these devices' schedules and states, if its lease could have lasted until the write.
     /// A row that came in the very instant of the write may have come before it or after.
-    fn rows_behind(&self, device: &str, write: &Write) -> Vec<Rows<'a>> {
-        let mut by_start = BTreeMap::<_, BTreeMap<&str, Vec<_>>>::new();
+    fn rows_behind(&self, devices: [Option<&str>; 2], write: &Write) -> Vec<Rows<'a>> {
+        let mut by_start = BTreeMap::<_, BTreeMap<(&str, &str), Vec<_>>>::new();
         let lease = self.ages.lease(write.revision);
-        let is_behind = |it: &&RowTurn| *it.device == *device && (it.from..=it.to + lease).contains(&write.at);
+        let is_behind =
+            |it: &&RowTurn| devices.contains(&Some(&it.device)) && (it.from..=it.to + lease).contains(&write.at);
         for turn in self.record.plant.obedience.rows.turns.iter().filter(is_behind) {
-            let possible = by_start.entry(&turn.start).or_default().entry(&turn.schedule).or_default();
+            let name = (&*turn.schedule, &*turn.device);
+            let possible = by_start.entry(&turn.start).or_default().entry(name).or_default();
             if turn.from < write.at {
                 possible.clear();
             }
-            possible.push(turn.values.as_deref().map(|values| (&*turn.schedule, values)));
+            possible.push(turn.values.as_deref().map(|values| (name, values)));
         }
         let choices = by_start.into_values().flat_map(|rows| rows.into_values().multi_cartesian_product());
         choices.map(|rows| rows.into_iter().flatten().collect()).pad_using(1, |_| Rows::new()).collect()

@@ -1,4 +1,5 @@
-//! What is remembered of a device, as gateways, their hosts and the keepers hold it: the rows of its `kept` states and ended timers.
+//! What is remembered of a device, as gateways, their hosts and the keepers hold it: the rows of its `kept` states and ended timers,
+//! and memos of its outputs.
 
 mod stamp;
 #[cfg(test)]
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::stamp::{Series, Stamp, Writer};
 use crate::{DeviceName, NodeId, Revision};
 
-/// The row of one state or timer.
+/// The row of one state, timer or output.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SavedState {
     pub device: DeviceName,
@@ -21,6 +22,33 @@ pub struct SavedState {
     /// A row that lacks its state's columns stands for the starts.
     pub columns: Vec<(Arc<str>, Number)>,
     pub stamp: Stamp,
+}
+
+/// What a row may say of an output, in place of a state's columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Memo {
+    /// The `memory` of [`Repeats::AfterAGap`](crate::Repeats::AfterAGap) under which the rules last gave its command.
+    GivenUnder,
+    /// The fail-safe that it is owed, since its device has left the grid. Its stamp has the revision of its last plan.
+    Owed,
+}
+
+impl Memo {
+    /// No state can have a column of this name.
+    fn column(self) -> &'static str {
+        match self {
+            Memo::GivenUnder => "given under",
+            Memo::Owed => "is owed",
+        }
+    }
+
+    pub fn columns(self, value: Number) -> Vec<(Arc<str>, Number)> {
+        vec![(self.column().into(), value)]
+    }
+
+    pub fn of(self, row: &SavedState) -> Option<Number> {
+        row.columns.first().filter(|(name, _)| **name == *self.column()).map(|&(_, value)| value)
+    }
 }
 
 impl SavedState {
@@ -73,7 +101,11 @@ pub struct Drops(BTreeMap<Declaration, Revision>);
 impl Drops {
     /// Whether a state that was declared so under this revision has been dropped since.
     pub fn has_ended(&self, declaration: impl FnOnce() -> Declaration, revision: Revision) -> bool {
-        self.0.values().any(|&it| it > revision) && self.0.get(&declaration()).is_some_and(|&it| it > revision)
+        self.has_any_after(revision) && self.0.get(&declaration()).is_some_and(|&it| it > revision)
+    }
+
+    pub fn has_any_after(&self, revision: Revision) -> bool {
+        self.0.values().any(|&it| it > revision)
     }
 
     /// Such a row counts as none.

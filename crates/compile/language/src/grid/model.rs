@@ -1,9 +1,11 @@
 //! A grid's rows as one program sees them.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::cells::{self, Ids};
-use super::{Grid, Row, Sheet, names};
+use super::{Gateways, Grid, Row, Sheet, names};
 use crate::diagnostic::words::{closest, listed};
 use crate::{CONTROLLER, Diagnostic, Diagnostics, Home, Kind, Program, Relation, RelationId, Type, Value};
 
@@ -18,6 +20,8 @@ pub struct Model {
     pub rows: Vec<Vec<Row>>,
     /// By relation; only tables whose key is `id` have any.
     pub(super) ids: Vec<Option<Ids>>,
+    /// The devices that are not behind their bus's gateway, each as its table and row. Only for a program in which buses have states.
+    pub apart: BTreeSet<(RelationId, usize)>,
 }
 
 impl Model {
@@ -43,7 +47,30 @@ impl Model {
             let Some((sheet, columns)) = found else { continue };
             rows[id] = cells::rows(program, id, sheet, columns, &ids, &mut errors);
         }
-        errors.or_accept(Model { rows, ids })
+        let model = errors.or_accept(Model { rows, ids, apart: BTreeSet::new() })?;
+        Ok(Model { apart: model.find_those_apart(program, grid), ..model })
+    }
+
+    fn find_those_apart(&self, program: &Program, grid: &Grid) -> BTreeSet<(RelationId, usize)> {
+        fn text(id: &Value) -> &str {
+            id.as_text().map_or("", |it| it)
+        }
+        let (mut apart, gateways) = (BTreeSet::new(), LazyCell::new(|| Gateways::of(grid)));
+        for (table, relation) in
+            program.relations.iter().enumerate().filter(|_| program.states_of_buses().next().is_some())
+        {
+            let may_differ = |sheet: &&Arc<Sheet>| sheet.column("gateway").or(sheet.column("controller")).is_some();
+            let Some((bus, _)) = program.bus_column(table).zip(grid.sheets.get(&relation.name).filter(may_differ))
+            else {
+                continue;
+            };
+            for (place, row) in self.rows[table].iter().enumerate() {
+                if gateways.name(&relation.name, text(&row[0])) != gateways.name("bus", text(&row[bus])) {
+                    apart.insert((table, place));
+                }
+            }
+        }
+        apart
     }
 
     /// False if the grid has a fault that no row shows by itself, such as a missing column.

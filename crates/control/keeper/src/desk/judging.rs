@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use poletop_plan::{NodeId, Revision};
+use poletop_language::Diagnostics;
+use poletop_plan::{NodeId, Owned, Revision};
 
 use super::Purpose;
 use super::requests::Asked;
 use crate::job::{Product, Task};
-use crate::ledger::{Refusal, Saved, Saving, Step};
+use crate::ledger::{Refusal, Saved, Saving, Step, Succession};
 use crate::room::needs_of_a_row;
 use crate::target::Target;
 use crate::text::shortened;
@@ -180,9 +181,11 @@ impl Keeper {
         // Only the first can be refused. Any others are single rows, for which there was room.
         let lack_of_room =
             |product: &Product| self.lack_of_room_for(&batch[0].1, product.edits.first()?, product.gained_by_overrides);
-        let result = result.and_then(|product| match lack_of_room(&product) {
-            Some(reason) => Err(reason),
-            None => Ok(product),
+        let result = result.and_then(|product| {
+            match lack_of_room(&product).or_else(|| self.lost_trips(&batch[0].1, &product)) {
+                Some(reason) => Err(reason),
+                None => Ok(product),
+            }
         });
         let judged = result.as_ref().map_or(1, |product| product.edits.len());
         self.desk.requests.put_back(batch.split_off(judged));
@@ -194,6 +197,18 @@ impl Keeper {
             }
             Err(reason) => self.refuse(batch.remove(0), reason),
         }
+    }
+
+    /// A limited key hands nothing over to another team's program.
+    fn lost_trips(&self, request: &Request, product: &Product) -> Option<String> {
+        let (custody, drops) = (&self.ahead().custody, &self.ahead().content.dropped_states);
+        let is_in_the_grid = |device: &_| self.desk.permits.directory().is_none_or(|it| it.has(device));
+        let is_its_own = |it: &&Succession| {
+            request.remit.as_ref().is_none_or(|remit| remit.covers(Owned::Program, it.heirs_program.as_str()))
+        };
+        let refusals = product.successions.iter().filter(is_its_own);
+        let refusals = Diagnostics(refusals.filter_map(|it| it.refusal(custody, drops, is_in_the_grid)).collect());
+        (!refusals.is_empty()).then(|| refusals.to_string())
     }
 
     /// The keepers do not know whom the authority has certified, so they cannot refuse a misspelt name.
@@ -239,6 +254,8 @@ impl Keeper {
             left,
             unfit: _,
             is_afresh: _,
+            successions: _,
+            debts,
             gained_by_overrides: _,
             assumes_no_stop: _,
         } = product;
@@ -254,6 +271,9 @@ impl Keeper {
         let before = self.newest_plan().filter(|_| self.ahead().roster.planned == self.ahead().content.planned);
         let roster = slices.as_ref().map(|slices| self.ahead().roster.change_to(slices, before));
         let saving = Saving { roster, changes, lineage, keepers, warned, left };
+        if !debts.is_empty() {
+            self.propose_for(Vec::new(), Step::Kept(debts), None);
+        }
         self.propose_for(answers, Step::Save(Box::new(saving)), slices);
     }
 

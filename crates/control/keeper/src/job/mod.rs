@@ -27,6 +27,7 @@ use std::time::Duration;
 use poletop_compiler::{Options, Plan};
 use poletop_language::leave::is_unwritten;
 use poletop_language::{Diagnostics, Model, Program};
+use poletop_plan::kept::SavedState;
 use poletop_plan::{Contact, OperatorRevocation, ProgramName, Revision, SealedSlice, Slice};
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +45,7 @@ pub use self::transfer::Transfer;
 pub use self::trial::check_central_run;
 use self::trial::{Trials, is_remade};
 use crate::footprint::Size;
-use crate::ledger::{Content, DroppedOutput, Edit, LineageChange};
+use crate::ledger::{Content, DroppedOutput, Edit, LineageChange, Succession, successions};
 use crate::overrides::{Outline, growth};
 use crate::signing_again::{from_hex, sign_those_of_operators};
 use crate::{Change, Request, Seal};
@@ -151,6 +152,10 @@ pub(crate) struct Product {
     pub warned: Vec<String>,
     /// The devices that lose their last claims.
     pub left: Vec<DroppedOutput>,
+    /// The states that it drops, and that other programs declare too.
+    pub successions: Vec<Succession>,
+    /// What the devices that it removes from the grid are owed.
+    pub debts: Vec<SavedState>,
     /// For a deploy, the pieces that overrides will gain by it.
     pub gained_by_overrides: Size,
     /// It was judged while no stop was in force, and must be judged again if one is.
@@ -352,6 +357,8 @@ impl Job {
                     warnings
                         .0
                         .extend(plan.unclaimed(programs, &grid).0.into_iter().filter(|_| content.dropped.is_empty()));
+                    product.successions = successions(self.content.programs.checked(), programs);
+                    product.debts = moving::debts(edits, &self.sealed);
                     product.warned = warnings.0.iter().map(|warning| warning.title.clone()).collect();
                     product.warnings = self.news(warnings, &content);
                 } else {

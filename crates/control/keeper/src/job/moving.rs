@@ -1,10 +1,13 @@
 //! Finds the devices that a deploy takes from their gateways, so that the entry which saves it also holds them.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::{Diagnostics, GatewayChange, Gateways};
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::kept::{Memo, SavedState, Stamp};
+use poletop_plan::{DeviceName, Memory, NodeId, Output, OutputKind, Revision};
 
+use super::Sealed;
 use crate::ledger::{Content, Edit};
 
 /// Gives back the deploy, with each device that it removes or puts behind another gateway.
@@ -22,4 +25,31 @@ pub(super) fn note_moves(before: &Content, deploy: Edit, revision: Revision) -> 
     }
     let deploy = if moved.is_empty() { deploy } else { Edit::Moving { deploy: Box::new(deploy), taken: moved } };
     Ok(if removed.is_empty() { deploy } else { Edit::Removing { deploy: Box::new(deploy), taken: removed } })
+}
+
+/// The fail-safe of each leased output of the devices that these edits remove, by the plan before them. A holder that has lost its disk
+/// has no other way to learn of those.
+pub(super) fn debts(edits: &[Edit], before: &Sealed) -> Vec<SavedState> {
+    let removed = edits.iter().filter_map(|it| if let Edit::Removing { taken, .. } = it { Some(taken) } else { None });
+    let (devices, holders): (BTreeSet<_>, BTreeSet<_>) =
+        removed.flatten().map(|(device, gateway)| (device, NodeId::of(gateway))).unzip();
+    let mut debts = BTreeMap::new();
+    let sites = before.values().filter(|it| !holders.is_empty() && it.gateways.iter().any(|it| holders.contains(it)));
+    for part in sites.filter_map(|sealed| sealed.open_within(Memory::UNLIMITED).ok()).flat_map(|slice| slice.parts) {
+        for Output { device, name, kind, .. } in part.outputs().filter(|it| devices.contains(&it.device)) {
+            let OutputKind::Leased { failsafe, take, .. } = *kind else { continue };
+            let (revision, tightest) = debts.entry((device.clone(), name.clone())).or_insert((part.revision, failsafe));
+            *revision = part.revision.max(*revision);
+            if take.is_some_and(|take| take.prefers(failsafe, *tightest)) {
+                *tightest = failsafe;
+            }
+        }
+    }
+    let row = |((device, name), (revision, failsafe))| SavedState {
+        device,
+        name,
+        columns: Memo::Owed.columns(failsafe),
+        stamp: Stamp::unset(revision),
+    };
+    debts.into_iter().map(row).collect()
 }

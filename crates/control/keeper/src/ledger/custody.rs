@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use poletop_language::{Grid, Number};
-use poletop_plan::kept::{Drops, SavedState, Series};
+use poletop_plan::kept::{Drops, Memo, SavedState, Series};
 use poletop_plan::permit::{Later, LetGo, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
@@ -109,7 +109,7 @@ impl Custody {
         holders
     }
 
-    pub fn states_of(&self, device: &DeviceName, drops: &Drops) -> impl Iterator<Item = &SavedState> {
+    pub fn states_of(&self, device: &DeviceName, drops: &Drops) -> impl Iterator<Item = &SavedState> + Clone {
         self.states.get(device).into_iter().flatten().filter(|row| !drops.voids(row))
     }
 
@@ -137,6 +137,7 @@ impl Custody {
             let known = self.states.entry(row.device.clone()).or_default();
             known.retain(|copy| !drops.voids(copy));
             match known.iter_mut().find(|copy| copy.name == row.name) {
+                Some(copy) if Memo::Owed.of(row).is_some() => *copy = row.clone(),
                 Some(copy) => *copy = row.over(copy, self.series),
                 None => known.push(row.clone()),
             }
@@ -190,18 +191,25 @@ impl Custody {
         let open = commands.filter(|it| it.later == Later::OnDiskOf(NodeId::of(&hold.gateway)));
         open.for_each(|command| command.amend(|it| it.later = Later::None));
         self.note_rows(word.states.iter().filter(|row| row.device == device), drops);
-        self.states.get_mut(&device).into_iter().flatten().for_each(|row| row.stamp.note_move(hold.revision));
+        self.free(device, hold);
+    }
+
+    /// Its holder owes it nothing more.
+    fn free(&mut self, device: DeviceName, hold: &Hold) {
+        let mut rows = self.states.remove(&device).unwrap_or_default();
+        rows.retain(|row| Memo::Owed.of(row).is_none());
+        rows.iter_mut().for_each(|row| row.stamp.note_move(hold.revision));
+        self.states.extend((!rows.is_empty()).then(|| (device.clone(), rows)));
         self.unclaimed.insert(device);
     }
 
     /// Their holders may not know of it, and whatever they go on to make of the rows must not count.
     fn release(&mut self, devices: &[String], number: u64) {
-        for (device, hold) in self.holds.extract_if(.., |device, _| devices.contains(&device.to_string())) {
-            for row in self.states.get_mut(&device).into_iter().flatten() {
-                row.stamp.note_move(hold.revision);
-                row.stamp.fence(self.series, number);
-            }
-            self.unclaimed.insert(device);
+        for (device, hold) in
+            Vec::from_iter(self.holds.extract_if(.., |device, _| devices.contains(&device.to_string())))
+        {
+            self.states.get_mut(&device).into_iter().flatten().for_each(|row| row.stamp.fence(self.series, number));
+            self.free(device, &hold);
         }
         self.roll_call.release(devices);
     }

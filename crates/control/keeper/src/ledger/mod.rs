@@ -17,6 +17,7 @@ mod schedules;
 mod seats;
 mod set_aside;
 mod snapshot;
+mod succession;
 mod trimming;
 mod upgrade;
 
@@ -45,6 +46,7 @@ pub use schedules::{Schedule, ScheduleEdit, ScheduleStep, Schedules};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
+pub use succession::{Succession, successions};
 pub use trimming::HISTORY_RECORDS;
 pub use upgrade::upgrade;
 

@@ -432,6 +432,24 @@ fn a_release_waits_for_what_the_holders_hosts_remember() {
 }
 
 #[test]
+fn a_program_is_not_removed_while_its_heir_lacks_a_trip() {
+    let text = "table bus(id; controller) at controller. table inverter(id; bus) at bus.
+        input power(inverter; kw: number) at inverter. output limit(inverter; kw: number) at inverter take min.
+        failsafe limit(I, 0) if inverter(I, _). state latch(inverter; x: 0..1 starts 0) at inverter kept.
+        next latch(I, 1) if power(I, P), P > 9. limit(I, 5 - 5 * X) if latch(I, X).";
+    let mut cluster = Cluster::of(3);
+    cluster.save(crate::operator::deploy_instead("main.rules", text));
+    let tripped = set(state("f1i1"), Number::ONE, &cluster.permit(OLD));
+    cluster.ask(OLD, telling_of(tripped, OLD));
+    cluster.save(deploy("guard.rules", &format!("program guard. {text}")));
+    let removal = || Change::remove(poletop_plan::ProgramName::MAIN).shelving_all();
+    cluster.assert_refuses(removal(), "`latch` at 1 device, where `guard.latch` differs: inverter/f1i1");
+    let heirs = set(SavedState { name: "guard.latch".into(), ..state("f1i1") }, Number::ONE, &cluster.permit(OLD));
+    cluster.ask(OLD, telling_of(heirs, OLD));
+    cluster.save(removal());
+}
+
+#[test]
 fn no_permit_is_the_first_for_a_device_that_another_gateway_has_had() {
     let frees: [fn(&mut Cluster); 2] = [
         |cluster| {

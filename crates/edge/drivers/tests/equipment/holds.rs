@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_drivers::{Write, now};
 use poletop_plan::overrides::Allowed;
-use poletop_plan::write::{Delivery, Earlier, Sending};
+use poletop_plan::write::{Delivery, Sending};
 
 use crate::rig::{Gateway, LONG, command, lapse, name, until};
 use crate::scripted::*;
@@ -230,7 +230,7 @@ fn a_command_waits_behind_a_forwarder_whose_device_is_off() {
 }
 
 #[test]
-fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() {
+fn a_command_from_an_earlier_start_is_withheld_if_its_address_has_changed() {
     let [first, second, third] = [(); 3].map(|()| Device::over_tcp());
     let start = |device: &Device, output: &str, earlier| {
         let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
@@ -241,19 +241,19 @@ fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() 
         gateway.await_more("a", 4);
         gateway
     };
-    let sending = start(&first, "pulse", None).last_sending;
-    let [sent, moved] = [false, true].map(|is_moved| sending.map(|sending| Earlier { sending, is_moved }));
-    assert_eq!(start(&first, "pulse", moved).last_sending, sending);
+    let sent = start(&first, "pulse", None).last_sending;
     let mut gateway = start(&first, "pulse", sent);
+    assert_eq!(gateway.last_sending, sent);
     assert_eq!(first.written(PULSE), [1]);
     // That ends any mark of a removal.
     assert_eq!(gateway.drain().deliveries, ["pulse Acknowledged"], "it has not said that the place is the same");
 
     gateway.reconfigure(&second.mapped("a", "timeout_ms = 600000"));
-    gateway.until(|| second.get(PULSE) == 1);
+    gateway.await_status("a pulse", "unreachable: it may or may not");
     start(&third, "pulse", sent);
-    start(&third, "close", moved);
-    assert_eq!([third.written(PULSE), third.written(CLOSE)], [[1]; 2]);
+    start(&third, "close", sent);
+    assert!(second.written(PULSE).is_empty() && third.written(PULSE).is_empty());
+    assert_eq!(third.written(CLOSE), [1], "one that is read back shows whether it has had it");
 }
 
 /// It may as well be the same switch by another address, so an operator must say.
@@ -271,14 +271,14 @@ fn a_switch_that_is_moved_and_then_replaced_while_it_has_no_command_gets_the_nex
     let sending = gateway.last_sending.unwrap();
 
     let mut gateway = Gateway::start(&replacement.mapped("a", "timeout_ms = 600000"));
-    give(&gateway, 2, Some(Earlier { sending, is_moved: true }));
+    give(&gateway, 2, Some(sending));
     gateway.await_status("a pulse", "unreachable: it may or may not");
     gateway.reconfigure(&corrected.mapped("a", "timeout_ms = 600000"));
     gateway.await_more("a", 6);
     assert_eq!(gateway.deliveries, ["pulse Unknown"]);
     assert!(replacement.written(PULSE).is_empty() && corrected.written(PULSE).is_empty());
 
-    give(&gateway, 3, Some(Earlier { sending: Sending { delivery: Delivery::Failed, place: None }, is_moved: false }));
+    give(&gateway, 3, Some(Sending { delivery: Delivery::Failed, place: None }));
     gateway.await_status("a pulse", "written");
     assert_eq!(corrected.written(PULSE), [1]);
 }

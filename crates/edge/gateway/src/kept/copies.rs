@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
-use poletop_plan::kept::{SavedState, Series};
+use poletop_plan::kept::{Memo, SavedState, Series};
 use poletop_plan::permit::{KeptRows, Permit};
 use poletop_protocol::budget::Budget;
 
@@ -53,7 +53,8 @@ impl Copies {
     };
 
     pub fn follow(&mut self, permit: &Permit, now: Instant) {
-        self.theirs = Some((permit.series, permit.states.iter().cloned().collect()));
+        self.theirs =
+            Some((permit.series, permit.states.iter().filter(|row| Memo::Owed.of(row).is_none()).cloned().collect()));
         self.unhurried_until = self.unhurried_until.min(now + UNHURRIED);
         (self.reviewed, self.word, self.is_asking) = (None, None, false);
         self.budgets.retain(|_, budget| budget.ready_for(30) > now);

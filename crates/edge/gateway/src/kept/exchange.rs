@@ -52,14 +52,21 @@ pub struct Exchange {
     theirs: Theirs,
     /// When the gateway first had all that the controller remembers.
     pub read_at: Option<Instant>,
+    /// Whether that had a command.
+    pub knew_of_a_command: bool,
     pub sent_at: Instant,
     /// Since the last answer.
     tries: u32,
 }
 
 impl Exchange {
-    pub const NEW: Exchange =
-        Exchange { theirs: Theirs::Unread(Name::NONE), read_at: None, sent_at: Instant::LONG_AGO, tries: 0 };
+    pub const NEW: Exchange = Exchange {
+        theirs: Theirs::Unread(Name::NONE),
+        read_at: None,
+        knew_of_a_command: false,
+        sent_at: Instant::LONG_AGO,
+        tries: 0,
+    };
 
     /// The controller says that it has the record of this name.
     pub fn hear_name(&mut self, name: Name, own: Option<&Version>, now: Instant) {
@@ -92,6 +99,7 @@ impl Exchange {
     }
 
     pub fn note_read(&mut self, has: Version, now: Instant) {
+        self.knew_of_a_command |= self.read_at.is_none() && contents::last_command(&has.record) > Some(0);
         (self.theirs, self.tries) = (Theirs::Read { has, sent: None }, 0);
         self.read_at.get_or_insert(now);
     }

@@ -99,6 +99,17 @@ impl Holders {
         if self.is_too_long { own.edition } else { editions.max().unwrap_or(0) }
     }
 
+    /// The newest stamp of a command that a host has been told.
+    pub fn last_command(&self, hosts: &Hosts) -> u64 {
+        let records = hosts.ids().filter_map(|host| self.exchanges.get(&host)?.has());
+        records.filter_map(|it| contents::last_command(&it.record)).max().unwrap_or(0)
+    }
+
+    /// Whether any knew of a command before this start told it of one.
+    pub fn knew_of_a_command(&self) -> bool {
+        self.exchanges.values().any(|it| it.knew_of_a_command)
+    }
+
     /// A pole is written to only by a start that has a permit, and so knows who its hosts really are.
     pub fn advance(&mut self, hosts: &Hosts, has_a_permit: bool, out: &mut Outside) {
         self.exchanges.retain(|&id, _| hosts.knows(id));

@@ -7,7 +7,7 @@
 //! If the device cannot be read back and may have had it, it is withheld with an alarm.
 
 use poletop_number::Number;
-use poletop_plan::write::Earlier;
+use poletop_plan::write::Sending;
 use poletop_plan::{Command, OutputKind, Repeats};
 
 use super::Grant;
@@ -27,6 +27,10 @@ pub struct Held {
     awaited: Option<Instant>,
     /// The last write's version and command, while the device may have that. The driver may speak of it after the device has left.
     written: Option<(u64, Given)>,
+    /// What [`Held::given_under`] last was, in any start and at any gateway.
+    pub remembered: Option<Number>,
+    /// No host can say that the disk has the last command before this start.
+    pub is_unproved: bool,
 }
 
 /// The last command that the device was given.
@@ -76,7 +80,15 @@ impl Last {
 
 impl Held {
     pub fn new(now: Instant) -> Held {
-        Held { last: Last::Unknown, changed: now, acted: now, awaited: None, written: None }
+        Held {
+            last: Last::Unknown,
+            changed: now,
+            acted: now,
+            awaited: None,
+            written: None,
+            remembered: None,
+            is_unproved: false,
+        }
     }
 
     /// The output is out of service, so another may command the device.
@@ -87,6 +99,11 @@ impl Held {
     /// The keepers know better what the output was last sent, as when an operator has settled that.
     pub fn recall_afresh(&mut self, now: Instant) {
         *self = Held::new(now);
+    }
+
+    /// The digest of the states behind the command that stands, if it has any and a gap would end it.
+    pub fn given_under(&self) -> Option<Number> {
+        if let Last::Standing(_, Some(repeats)) = self.last { states_behind(repeats) } else { None }
     }
 
     /// The command with this version, unless it has ended.
@@ -154,7 +171,8 @@ impl Held {
         writer: &mut Writer,
         out: &mut Outside,
     ) -> Option<()> {
-        let succession = self.last.succeeded_by(given);
+        let is_unproved = self.is_unproved && matches!(self.last, Last::Unknown | Last::Recalled(_));
+        let succession = if is_unproved { Succession::Unclear } else { self.last.succeeded_by(given) };
         if !matches!(succession, Succession::Same) {
             self.await_younger_readings(grant)?;
             if grant.measured <= self.acted {
@@ -176,7 +194,8 @@ impl Held {
                 self.send(given, (false, None), grant, writer, out);
             }
             Succession::Unclear => {
-                let earlier = sent::recall(&writer.device, &writer.name, out).map(|it| it.outcome_of(given));
+                let recalled = sent::recall(&writer.device, &writer.name, out).or(is_unproved.then(Recalled::default));
+                let earlier = recalled.map(|it| it.outcome_of(given));
                 self.send(given, (true, earlier), grant, writer, out);
             }
         }
@@ -189,7 +208,9 @@ impl Held {
         let is_sure = match self.last {
             // A new program's own timers and states begin at their starts, which is no word on the last one's command.
             Last::Standing(_, given_under) => given_under == Some(repeats),
-            Last::Recalled(Recalled { last, .. }) => last.is_none_or(|(given, _)| !given.is_interrupted),
+            Last::Recalled(Recalled { last, .. }) => last.is_none_or(|(given, _)| {
+                !given.is_interrupted && states_behind(repeats).is_none_or(|it| Some(it) == self.remembered)
+            }),
             Last::Unknown | Last::Interrupted(_) | Last::Ended => return None,
         };
         self.await_younger_readings(grant)?;
@@ -215,7 +236,7 @@ impl Held {
     fn send(
         &mut self,
         given: Given,
-        (may_be_in_force, earlier): (bool, Option<Earlier>),
+        (may_be_in_force, earlier): (bool, Option<Sending>),
         grant: &Grant,
         writer: &mut Writer,
         out: &mut Outside,
@@ -252,6 +273,11 @@ impl Held {
         writer.note_backer(grant);
         true
     }
+}
+
+fn states_behind(repeats: Repeats) -> Option<Number> {
+    let Repeats::AfterAGap { memory: memory @ 1.. } = repeats else { return None };
+    Number::from_millionths(memory.into()).ok()
 }
 
 /// Tells the driver at once that any command is given no more.

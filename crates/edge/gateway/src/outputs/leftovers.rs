@@ -2,16 +2,17 @@
 //!
 //! A deploy that drops an output leaves it in the assignment as its last fail-safe. It is written that once, and is then left alone
 //! unless an override bounds it. An output that leaves the assignment with its device, or is declared `hold`, is *owed* the end of any
-//! lease that an earlier start may have left, which only the disk can tell.
+//! lease that an earlier start may have left, which the disk or a permit tells.
 
 use poletop_number::Number;
+use poletop_plan::kept::{Memo, SavedState};
 use poletop_plan::overrides::Allowed;
 use poletop_plan::{Output, OutputKind, Revision};
 
 use super::{Outputs, Port, Right};
 use crate::driver::Owed;
 use crate::outside::Outside;
-use crate::{Action, Source, Write};
+use crate::{Action, Instant, Source, Write};
 
 /// Of an output that the assignment has only as its last fail-safe.
 #[derive(Clone, Copy, Debug)]
@@ -41,6 +42,19 @@ impl Outputs {
             let port = &mut self.ports[port];
             (port.writer.owed, port.kept_failsafe) = (Some((revision, failsafe)), Some((revision, failsafe)));
             port.dropping = port.dropping.map(|it| Dropping { was_made_safe: false, ..it });
+        }
+    }
+
+    /// A permit has just made the gateway the holder of this row's device. The keepers know of its last plan, and the disk may not.
+    pub fn hear_of_a_debt(&mut self, row: &SavedState, now: Instant) {
+        let Some(failsafe) = Memo::Owed.of(row) else { return };
+        let (device, name, revision) = (row.device.clone(), row.name.clone(), row.stamp.revision());
+        let port =
+            self.find_or_add(&Output { device, name, kind: OutputKind::leased(failsafe), awaits_reports: false }, now);
+        let port = &mut self.ports[port];
+        if port.last().is_none() {
+            port.writer.owed = port.writer.owed.filter(|own| own.0 >= revision).or(Some((revision, failsafe)));
+            port.bequest = None;
         }
     }
 

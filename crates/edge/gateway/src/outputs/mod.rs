@@ -183,6 +183,11 @@ impl Outputs {
         self.ports.find(device, |port| port.is(device, output))?.held.command_with(version)
     }
 
+    /// Those that are declared `hold`.
+    pub fn held_ports(&mut self) -> impl Iterator<Item = &mut Port> {
+        self.ports.iter_mut().filter(|port| port.is_hold())
+    }
+
     /// The keepers know better what the output was last sent, as when an operator has settled that.
     pub fn recall_afresh(&mut self, device: &DeviceName, output: &str, now: Instant) {
         if let Some(port) = self.ports.find_mut(device, |port| port.is(device, output)) {

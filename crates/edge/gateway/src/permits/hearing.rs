@@ -61,6 +61,9 @@ impl Gateway {
         for (device, output) in self.permits.witness.follow(permit, &mut self.out) {
             self.devices.outputs.recall_afresh(&device, &output, self.out.now);
         }
+        for row in permit.states.iter().filter(|row| !self.permits.letting_go.holds(&row.device)) {
+            self.devices.outputs.hear_of_a_debt(row, self.out.now);
+        }
         // Keepers that have lost their log may not know better, but a disk does.
         if permit.is_first && self.out.disk.saved().devices.is_empty() {
             self.devices.states.trust_new_timers(&permit.terms.devices);

@@ -3,9 +3,11 @@
 //! Such a state is missing until its start has caught up, since the disk may be old, and while no permit names its device. Before
 //! then, once its hosts have been heard, a `next` may set it all the same, since that cannot rest on the missing row.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::kept::{SavedState, Series};
+use poletop_number::Number;
+use poletop_plan::kept::{Memo, SavedState, Series};
 use poletop_plan::{DeviceName, Revision, StateKind};
 
 use super::row::in_order_of;
@@ -141,10 +143,26 @@ impl States {
         self.keeping.progress == Progress::DiskRead && self.states.iter().any(|it| it.is_kept() || it.outlasts_faults())
     }
 
-    /// Those of the states and timers that the gateway now has.
+    /// Those of the states and timers that the gateway now has, and its memos.
     pub fn rows_in_use(&self) -> impl Iterator<Item = &SavedState> {
         let in_use = self.states.iter().filter(|state| state.is_saved() || !state.is_kept());
-        in_use.filter_map(|state| self.keeping.rows.find(&state.device, &state.name))
+        let memos = self.keeping.rows.all().iter().filter(|row| Memo::GivenUnder.of(row).is_some());
+        in_use.filter_map(|state| self.keeping.rows.find(&state.device, &state.name)).chain(memos)
+    }
+
+    /// Remembers under which states the rules give this output its command, if they do. Gives what is remembered.
+    pub fn note_given_under(
+        &mut self,
+        (device, output): (&DeviceName, &Arc<str>),
+        memory: Option<Number>,
+        out: &mut Outside,
+    ) -> Option<Number> {
+        let known = self.keeping.rows.given_under(device, output);
+        if let Some(memory) = memory.filter(|_| memory != known && self.keeping.may_have(device, out)) {
+            self.keeping.rows.set(device, output, Memo::GivenUnder.columns(memory), self.assigned);
+            self.keeping.write(out);
+        }
+        known
     }
 
     /// Each replaces the gateway's own row if it is the later. `current` is the keepers' series, if that is known. Call

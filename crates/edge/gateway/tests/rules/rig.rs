@@ -289,7 +289,7 @@ impl Rig {
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
                 }
                 if let Some(hold) = write.hold.filter(|_| self.delivery.is_some()) {
-                    let earlier = hold.earlier.map(|it| it.sending.delivery).filter(|&it| it != Delivery::Failed);
+                    let earlier = hold.earlier.map(|it| it.delivery).filter(|&it| it != Delivery::Failed);
                     return self.tell(&write, earlier.unwrap_or(Delivery::Pending));
                 }
                 self.writes.push((self.now, write));

@@ -4,7 +4,7 @@ use poletop_gateway::Saved;
 use poletop_gateway::Source::Rule;
 use poletop_plan::permit::Later;
 use poletop_plan::write::Delivery;
-use poletop_plan::{Command, NodeId};
+use poletop_plan::{Command, NodeId, OutputKind, Repeats};
 
 use crate::holds::{answer, asked_blindly, restart, with_optional_input, with_tap, write_only};
 use crate::rig::{LEASE, Rig, set};
@@ -117,11 +117,39 @@ fn a_disk_from_earlier_in_the_same_start_repeats_no_command_that_the_keepers_mis
     assert_eq!(with_a_disk_from_the_same_start(false), (vec![], Some(4.0)));
 }
 
-/// All that is left is just as if the 4 had begun while the gateway was down, and then it must be sent.
+/// All that is left is just as if the 4 had begun while the gateway was down, so an operator must say.
 #[test]
-fn known_issue_a_command_that_only_a_disk_knew_of_is_not_given_again_when_that_is_restored_from_a_backup() {
-    poletop_known::Issue { measure: "times that it is given again", right: 0.0, worst: 1.0 }
-        .counts(with_a_disk_from_the_same_start(true).0.len());
+fn a_command_that_only_a_disk_knew_of_is_not_given_again_when_that_is_restored_from_a_backup() {
+    assert_eq!(with_a_disk_from_the_same_start(true), (vec![], Some(4.0)));
+}
+
+#[test]
+fn with_no_leader_a_command_waits_for_a_host_too() {
+    let mut rig = write_only(Delivery::Acknowledged);
+    rig.keepers.has_leader = false;
+    for (keeps_a_record, sent) in [(false, vec![]), (true, vec![3.0])] {
+        rig.hosts.iter_mut().for_each(|host| host.keeps_a_record = keeps_a_record);
+        assert_eq!([(); 2].map(|()| give(&mut rig, set(3.0)).0).concat(), sent);
+    }
+}
+
+#[test]
+fn a_start_trusts_a_gap_only_under_the_states_that_gave_the_last_command() {
+    let under = |revision, memory| {
+        let mut plan = with_tap(revision);
+        plan.outputs[0].kind = OutputKind::Hold(Repeats::AfterAGap { memory });
+        plan
+    };
+    for (memory, outcome) in [(7, (vec![3.0], None)), (8, (vec![], Some(3.0)))] {
+        let mut rig = write_only(Delivery::Acknowledged);
+        rig.deploy(under(2, 7));
+        assert_eq!([(); 2].map(|()| give(&mut rig, set(3.0)).0).concat(), [3.0]);
+        rig.deploy(under(3, memory));
+        let disk = rig.disk.clone();
+        restart(&mut rig, disk);
+        give(&mut rig, Command::Hold);
+        assert_eq!(give(&mut rig, set(3.0)), outcome);
+    }
 }
 
 #[test]

@@ -51,10 +51,14 @@ pub fn open(record: &Record, signatures: &dyn Signatures) -> Option<(Memory, Key
     let key = signatures.gateways_key(&text(record), &[record.piece(SIGNATURE), record.piece(CERTIFICATE)].concat())?;
     let memory = Memory {
         hosts: postcard::from_bytes(record.piece(HOSTS)).ok()?,
-        last_command: postcard::from_bytes(record.piece(LAST_COMMAND)).ok()?,
+        last_command: last_command(record)?,
         rows: record.pieces_from(ROWS).map(postcard::from_bytes).collect::<Result<_, _>>().ok()?,
     };
     Some((memory, key))
+}
+
+pub fn last_command(record: &Record) -> Option<u64> {
+    postcard::from_bytes(record.piece(LAST_COMMAND)).ok()
 }
 
 pub fn says_the_same(one: &Record, other: &Record) -> bool {

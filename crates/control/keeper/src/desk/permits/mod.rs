@@ -17,8 +17,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_controller::Instant;
+use poletop_plan::kept::{Memo, SavedState};
 use poletop_plan::permit::{
-    ForGateways, Holding, InForce, Permit, PermitRequests, SealedPermits, Standing, Terms, in_batches,
+    ForGateways, Holding, InForce, KeptRows, Permit, PermitRequests, SealedPermits, Standing, Terms, in_batches,
 };
 use poletop_plan::{DeviceName, NodeId};
 use rustc_hash::FxHashSet;
@@ -268,6 +269,9 @@ impl Keeper {
         }
         let drops = &ledger.content.dropped_states;
         let states = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.states_of(it, drops));
+        let has_room = terms.held.is_empty() || KeptRows::fit(terms.devices.iter().chain(&terms.held), states.clone());
+        let is_wanted =
+            |row: &&SavedState| Memo::Owed.of(row).is_none() || has_room && ledger.custody.is_held(&row.device);
         let is_first =
             !ledger.custody.is_a_writer(gateway) && !terms.devices.iter().any(|it| ledger.custody.is_unclaimed(it));
         Some(Permit {
@@ -278,7 +282,7 @@ impl Keeper {
             series: ledger.custody.series,
             // A gateway that is in no slice can use only an assignment that is yet to be made.
             revision: post.map_or(planned, |(_, revision)| revision),
-            states: states.cloned().collect(),
+            states: states.filter(is_wanted).cloned().collect(),
             commands: commands.cloned().collect(),
             terms,
             standing: if post.is_some() { Standing::Assigned } else { Standing::Unassigned },
