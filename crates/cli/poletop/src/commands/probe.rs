@@ -129,7 +129,11 @@ fn setpoints(report: &Report) -> Result<String, String> {
         Ok(Reversion::None) => {
             Err("it has no reversion timer, so it keeps its last limit if its gateway dies".to_owned())
         }
-        Ok(Reversion::ToFullPower) => Ok(format!("if its gateway dies, its timer lifts the limit{untried}")),
+        Ok(Reversion::ToFullPower) => {
+            Err("its timer can only lift the limit, so it keeps its last limit if its gateway dies. \
+            With `revert_s` it goes to full power, unless you have set a fallback in the inverter"
+                .to_owned())
+        }
         Ok(Reversion::ToFailsafe) => Ok(format!("if its gateway dies, its timer sets the fail-safe{untried}")),
     }
 }

@@ -1,6 +1,6 @@
 //! Equipment that fails or is added, and gateways that are stopped or revoked.
 
-use crate::feeder::{FAILSAFE, INVERTERS, NORMAL, RULES, SPARE_GATEWAY, sleep};
+use crate::feeder::{CONTROLLERS, FAILSAFE, INVERTERS, NORMAL, RULES, SPARE_GATEWAY, sleep};
 use crate::rig::Rig;
 
 #[test]
@@ -23,6 +23,21 @@ fn frozen_registers_are_no_readings_and_a_link_lost_in_mid_write_leaves_no_stale
 }
 
 #[test]
+fn a_curtailed_model_123_inverter_keeps_its_limit_when_its_gateway_is_killed() {
+    let mut rig = Rig::feeder();
+    rig.ask("i2 swell 0.06");
+    let curtailed = rig.wait_for_steady(&INVERTERS, 40.0);
+    rig.kill("bus/b1");
+    rig.wait_for(&["i2"], FAILSAFE, 4.0);
+    rig.assert_untouched(&["i1"], curtailed, "its gateway was killed");
+
+    // That limit has no timer, and must not be taken for one that may stay.
+    CONTROLLERS.into_iter().for_each(|controller| rig.kill(controller));
+    rig.start("bus/b1");
+    rig.wait_for(&["i1"], FAILSAFE, 0.0);
+}
+
+#[test]
 fn a_device_that_a_deploy_adds_needs_no_restart_and_a_gateway_that_stops_leaves_its_fail_safes() {
     let mut rig = Rig::feeder();
     let since = rig.log().now;
@@ -32,7 +47,7 @@ fn a_device_that_a_deploy_adds_needs_no_restart_and_a_gateway_that_stops_leaves_
     rig.wait_for_steady(&["i5"], NORMAL);
     rig.assert_untouched(&INVERTERS, since, "i5 was added");
 
-    // Left to its own timer, `i1` would go to full power.
+    // Left to itself, `i1` would keep its last limit.
     rig.stop("bus/b1");
     let log = rig.log();
     assert_eq!(["i1", "i5"].map(|inverter| log.last(inverter).percent), [FAILSAFE; 2]);

@@ -133,7 +133,7 @@ fn silent_units_on_a_line_do_not_hold_up_a_failsafe() {
 
 #[test]
 fn silent_units_on_a_line_do_not_keep_a_reversion_timer_from_being_started_again() {
-    let (device, _gateway) = beside_silent_units("timeout_ms = 600000");
+    let (device, _gateway) = beside_silent_units("timeout_ms = 600000\nrevert_s = 3");
     let before = device.written(TIMER).len();
     until(|| device.written(TIMER).len() >= before + 2);
 }
@@ -149,15 +149,18 @@ fn an_inverter_that_answers_before_it_knows_its_rating_is_written_once_it_does()
     device.await_value(PERCENT, 30);
 }
 
-/// Model 123 goes to full power when its timer ends, so that is the first whole second after the lease.
 #[test]
-fn the_reversion_timer_follows_the_lease() {
-    let (device, gateway, _) = limited(KINDS[1], "");
-    let mut kw = [2.0, 3.0].into_iter().cycle();
+fn a_timer_that_would_only_lift_the_limit_is_stopped_though_the_limit_keeps_moving() {
+    let device = Device::over_tcp();
+    device.state().registers.extend([(PERCENT, 20), (SWITCH, 1), (TIMER, 300)]);
+    device.state().objection = Some(|function, registers| (function == 16 && registers.len() > 1).then_some(2));
+    let gateway = Gateway::start(&device.sunspec("a", "write_gap_ms = 300"));
+    let mut kw = (31..100).cycle().map(|percent| f64::from(percent) / 20.0);
     until(|| {
         gateway.drivers.write(rule("a", "limit", kw.next().unwrap(), Duration::from_millis(1_990)));
-        device.get(TIMER) == 2
+        device.get(TIMER) == 0 && device.written(PERCENT).len() > 2
     });
+    assert_eq!(device.written(TIMER), [0]);
 }
 
 #[test]

@@ -360,10 +360,12 @@ fn a_command_that_the_device_rounds_is_written_and_is_sent_again_only_if_it_is_m
 
 #[test]
 fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
-    for (timer, at_least, percent) in [(0, 0.0, 20), (0, 1.5, 30), (2, 0.0, 30), (NOT_IMPLEMENTED, 0.0, 30)] {
+    let timed = [(0, 0.0, 20), (0, 1.5, 30), (2, 0.0, 30), (NOT_IMPLEMENTED, 0.0, 30)].map(|it| (it, "revert_s = 3"));
+    // With no `revert_s`, a computed limit has no timer either.
+    for ((timer, at_least, percent), more) in timed.into_iter().chain([((0, 0.0, 30), "")]) {
         let device = Device::over_tcp();
         device.state().registers.extend([(PERCENT, 20), (SWITCH, 1), (TIMER, timer)]);
-        let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+        let mut gateway = Gateway::start(&device.sunspec("a", &format!("timeout_ms = 600000\n{more}")));
         let allowed = Allowed { at_least: Some(poletop_number::Number::from_f64(at_least)), at_most: None };
         gateway.drivers.bound(crate::rig::name("a"), "limit".into(), allowed);
         gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
@@ -377,7 +379,7 @@ fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
 fn a_device_that_was_spared_gets_that_failsafe_once_it_shows_no_setpoint_as_at_full_power_under_model_123() {
     let device = Device::over_tcp();
     device.state().registers.extend([(PERCENT, 60), (SWITCH, 1), (TIMER, 0)]);
-    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000\nrevert_s = 3"));
     gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
     gateway.flush();
     gateway.await_more("a", 3);

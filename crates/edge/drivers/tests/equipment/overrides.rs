@@ -25,7 +25,7 @@ impl Gateway {
 fn an_inverter_that_is_held_at_zero_has_no_timer_to_give_it_full_power() {
     for value_before in [4.0, 0.0] {
         let device = Device::over_tcp();
-        let gateway = Gateway::start(&device.sunspec("a", ""));
+        let gateway = Gateway::start(&device.sunspec("a", "revert_s = 3"));
         gateway.drivers.write(rule("a", "limit", value_before, LONG));
         until(|| device.get(TIMER) > 0 && device.get(SWITCH) == 1);
         gateway.drivers.write(with_failsafe_of_zero(rule("a", "limit", 0.0, LONG)));
@@ -233,6 +233,7 @@ fn a_limit_that_is_held_and_not_obeyed_is_still_written() {
 fn an_inverter_that_refuses_a_timer_of_zero_has_its_timer_kept_going_under_a_stop() {
     let (device, mut gateway, _) = limited(KINDS[1], "timeout_ms = 600000");
     device.state().refuses_zero.insert(TIMER);
+    device.set(TIMER, 3);
     device.set(WATTS, 0);
     gateway.give_the_stop();
     until(|| gateway.has_been(Seen) || gateway.has_been(Contradicted));

@@ -12,7 +12,7 @@ use crate::scripted::*;
 
 const END: u16 = 40_158;
 const VOLTS_FACTOR: u16 = PHASES + 3;
-const ENTRY: &str = "nominal_v = 200\ntimeout_ms = 300";
+const ENTRY: &str = "nominal_v = 200\ntimeout_ms = 300\nrevert_s = 3";
 
 fn inverter(device: Device, objection: Objection) -> Device {
     device.set(PHASES, 210);

@@ -15,7 +15,8 @@ fn written(log: &[Value], point: &str) -> Vec<i64> {
 
 fn four_kinds_on_one_line(rtu: bool) -> (Equipment, Gateway) {
     let mut line = Equipment::start(rtu, &["704", "704-vars", "123", "123-sparse"]);
-    let entries = [("a", 1, "nominal_v = 230\nvoltage_for = 'd/bus'"), ("b", 2, ""), ("c", 3, ""), ("d", 4, "")];
+    let entries =
+        [("a", 1, "nominal_v = 230\nvoltage_for = 'd/bus'"), ("b", 2, ""), ("c", 3, ""), ("d", 4, "revert_s = 3")];
     let mut gateway = Gateway::start(&entries.map(|(id, unit, more)| line.entry("sunspec", id, unit, more)).concat());
     for id in ["a", "b", "c", "d"] {
         gateway.drivers.write(rule(id, "limit", 3.249, LONG));
@@ -27,7 +28,7 @@ fn four_kinds_on_one_line(rtu: bool) -> (Equipment, Gateway) {
     line.await_points(1, limit);
     line.await_points(1, json!({"VarSetEna": 1, "VarSetMod": 0, "VarSetPct": -20, "VarSetRvrtTms": 3}));
     line.await_points(2, json!({"VarSetEna": 1, "VarSetMod": 4, "VarSet": -1000, "VarSetEnaRvrt": 1}));
-    line.await_points(3, json!({"WMaxLim_Ena": 1, "WMaxLimPct": 64, "WMaxLimPct_RvrtTms": 3}));
+    line.await_points(3, json!({"WMaxLim_Ena": 1, "WMaxLimPct": 64, "WMaxLimPct_RvrtTms": 0}));
     line.await_points(4, json!({"VArPct_Ena": 1, "VArPct_Mod": 2, "VArMaxPct": -50, "VArPct_RvrtTms": 3}));
     for sample in ["a power kw=4 limit_kw=3.249", "a voltage pu=1.05", "bus voltage pu=1.05"] {
         gateway.await_sample(sample);
@@ -71,9 +72,10 @@ fn a_missing_unit_on_a_serial_line_is_unreachable_and_the_other_carries_on() {
 
 /// The link may be lost after any request, so the registers must be safe after every one.
 #[test]
-fn on_model_123_no_request_leaves_a_computed_limit_without_a_timer() {
+fn on_model_123_no_request_leaves_a_computed_limit_without_the_timer_that_was_asked_for() {
     let mut line = Equipment::start(false, &["123", "123-sparse"]);
-    let gateway = Gateway::start(&(line.entry("sunspec", "a", 1, "") + &line.entry("sunspec", "b", 2, "")));
+    let units = [(1, "a"), (2, "b")];
+    let gateway = Gateway::start(&units.map(|(unit, id)| line.entry("sunspec", id, unit, "revert_s = 3")).concat());
     for (unit, id) in [(1, "a"), (2, "b")] {
         for (kw, percent) in [(4.0, 80), (1.0, 20)] {
             gateway.drivers.write(rule(id, "limit", kw, LONG));
@@ -184,7 +186,7 @@ fn a_slow_inverter_with_two_outputs_that_keep_moving_is_switched_on() {
     });
 }
 
-/// The model has no value to revert to, so its timer can only switch the limit off.
+/// The model has no value to revert to, so it keeps its last limit.
 #[test]
 fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
     let mut line = Equipment::start(false, &["123"]);
@@ -193,9 +195,11 @@ fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
     gateway.drivers.write(rule("a", "limit", 4.0, LONG));
     line.await_points(1, limited.clone());
     drop(gateway);
-    until(|| !line.holds(1, &limited));
+    std::thread::sleep(Duration::from_secs(5));
     let is_safe = line.holds(1, &json!({"WMaxLimPct": 30, "WMaxLim_Ena": 1}));
-    poletop_known::Issue { measure: "inverters at full power", right: 0.0, worst: 1.0 }.counts((!is_safe).into());
+    assert!(is_safe || line.holds(1, &limited), "its limit was lifted");
+    poletop_known::Issue { measure: "inverters that keep their last limit", right: 0.0, worst: 1.0 }
+        .counts((!is_safe).into());
 }
 
 #[test]

@@ -2,7 +2,8 @@
 //!
 //! Where the device implements every register between a control's points, one request sets them all. Otherwise it takes
 //! several, and the link may be lost, or the write replaced, after any of them. So each [`Step`] has a condition that
-//! keeps one invariant: **a computed value is never in the device without a running timer.**
+//! keeps one invariant: **a computed value is never in the device without a running timer.** The exception is a limit whose timer would
+//! only lift it. That is left off unless the operator has asked for it, since the last limit is never looser than full power.
 //!
 //! Those requests can take a slow device many seconds, and each computed value only lasts for two. So a control that is off is
 //! first switched on with its fail-safe, which needs neither a timer nor a lease.
@@ -75,6 +76,8 @@ struct Target {
     failsafe: i64,
     /// `None` for a value that may stay for ever, and so needs no timer.
     lease: Option<Duration>,
+    /// Whether its timer is to run.
+    is_timed: bool,
     /// What the timer is set to, if it is started now.
     timer_s: u16,
     /// Whether the value must be written even if its register shows it.
@@ -247,6 +250,12 @@ impl Control {
         self.layout.reversion.is_some_and(|(_, switch)| switch.is_some())
     }
 
+    /// Whether its timer runs only for a fail-safe of full power. It has no other value to revert to, and no `revert_s` says that
+    /// the operator has given it a fallback.
+    fn shuns_its_timer(&self) -> bool {
+        self.when_off() != 0 && self.layout.reversion.is_none() && !matches!(self.timer, Timer::Fixed(_))
+    }
+
     /// The write of this value, if the device acknowledged it and did not move, and yet is nearer to it than if it were
     /// switched off. It may be at a limit of its own. Even if it has ignored the value, it is better on than off.
     fn short_of(&self, value: i64) -> Option<&Taken> {
@@ -329,12 +338,13 @@ impl Control {
     }
 
     /// Whether a value is in force that needs no timer. No computed one is without that, and one whose timer has ended is at its
-    /// reversion value, or else does nothing.
+    /// reversion value, or else does nothing. A control that shuns its timer cannot tell.
     pub fn has_no_lease(&self) -> bool {
         let shows = |field, value| !self.hides(field) && self.holds(field, value);
         let has_reverted = self.layout.reversion.is_some_and(|(then, _)| shows(then, self.shown()));
         let is_meant_to_stay = |timer| (has_reverted || shows(timer, 0)) && self.steps() != self.when_off();
-        self.shows(self.shown()) && !self.is_write_only() && self.layout.timer.is_some_and(is_meant_to_stay)
+        let can_tell = !self.is_write_only() && !self.shuns_its_timer();
+        self.shows(self.shown()) && can_tell && self.layout.timer.is_some_and(is_meant_to_stay)
     }
 
     pub fn shows_value(&self, value: Number) -> bool {
@@ -429,7 +439,7 @@ impl Control {
         self.is_written = true;
         let memory = &mut self.memory;
         if includes(Step::StartTimer) || includes(Step::StopTimer) {
-            memory.timer_started = request.target.lease.map(|_| (sent, request.target.timer_s));
+            memory.timer_started = request.target.is_timed.then_some((sent, request.target.timer_s));
         }
         if request.step.is_some() && includes(Step::StopTimer) {
             memory.timer_refusals.0 = 0;
@@ -500,7 +510,9 @@ impl Control {
         let leads_to_failsafe = self.stays_on() || failsafe == self.when_off();
         let pace = Pace { is_busy: self.memory.busy.needs_a_longer_timer(leads_to_failsafe, now), ..self.memory.pace };
         let timer_s = self.timer.seconds(left, leads_to_failsafe, pace);
-        Target { asked, value, failsafe, lease, timer_s, is_unsent: self.must_send }
+        let is_timed =
+            lease.is_some() && (leads_to_failsafe || !self.shuns_its_timer() || self.insists_on_a_timer(now));
+        Target { asked, value, failsafe, lease, is_timed, timer_s, is_unsent: self.must_send }
     }
 
     fn holds(&self, field: Field, value: i64) -> bool {
@@ -563,10 +575,10 @@ impl Control {
             Step::ClearDelay(delay) => self.delay_to_clear(delay).zip(Some(0)),
             Step::ReversionValue => layout.reversion.map(|(value, _)| (value, target.failsafe)),
             Step::ReversionSwitch => layout.reversion.and_then(|(_, switch)| switch).zip(Some(ON)),
-            Step::StartTimer => layout.timer.filter(|_| target.lease.is_some()).zip(Some(target.timer_s.into())),
+            Step::StartTimer => layout.timer.filter(|_| target.is_timed).zip(Some(target.timer_s.into())),
             Step::Mode => layout.mode,
             Step::Value => Some((layout.value, target.value)),
-            Step::StopTimer => layout.timer.filter(|_| target.lease.is_none()).zip(Some(0)),
+            Step::StopTimer => layout.timer.filter(|_| !target.is_timed).zip(Some(0)),
             Step::SwitchOn => Some((layout.switch, ON)),
         }
     }
@@ -598,8 +610,14 @@ impl Control {
         if !is_off || target.lease.is_none() || self.memory.stopgaps >= MOST_STOPGAPS {
             return None;
         }
-        let failsafe =
-            Target { asked: write.failsafe()?, value: target.failsafe, lease: None, is_unsent: false, ..target };
+        let failsafe = Target {
+            asked: write.failsafe()?,
+            value: target.failsafe,
+            lease: None,
+            is_timed: false,
+            is_unsent: false,
+            ..target
+        };
         let request = self.single_point(failsafe, now)?;
         // One that has not taken the fail-safe must not be switched on with a value that serves the rules worse than none.
         let may_be_on = self.has_taken(self.layout.value, target.failsafe) || self.is_better_on(target.value);
@@ -649,8 +667,8 @@ impl Control {
             // It is sent without end to a device that does not move, so it must let that have its turn.
             Step::Value if is_at_its_limit && must_stop_timer => false,
             Step::Value => (needs(step) || self.is_unsure) && is_guarded && is_set(Step::Mode),
-            // The timer stops last, once the value that may stay is in force.
-            Step::StopTimer => must_stop_timer && (is_set(Step::Value) || is_at_its_limit),
+            // The timer stops last, once the value that may stay is in force. A computed one may never stand still for that.
+            Step::StopTimer => must_stop_timer && (is_set(Step::Value) || is_at_its_limit || target.lease.is_some()),
             Step::SwitchOn => {
                 // The value in the register may have been replaced since it was written, but must still be in its lease.
                 let is_sound =
