@@ -78,18 +78,29 @@ pub(super) fn open_as_switched(content: &Content) -> Option<(Program, Grid, Topo
     Some((program, grid, topology))
 }
 
-fn leased_output<'a>(program: &'a Program, name: &str) -> Result<&'a Relation, String> {
-    let outputs = || program.relations.iter().filter(|it| it.has_setpoints());
-    match outputs().find(|it| it.name == name) {
-        Some(output) if output.role == Role::Hold => {
-            Err(format!("`{name}` is declared `hold`, so it cannot be overridden"))
-        }
-        Some(output) => Ok(output),
-        None => {
-            let names = Vec::from_iter(outputs().map(|it| &*it.name)).join(", ");
-            Err(format!("the program in force has no output `{name}`. Its outputs are: {names}"))
-        }
+/// The tables whose devices have it, whether a program sets it or has left it at its fail-safe. It fails unless they can be so bounded.
+fn tables_with<'a>(
+    content: &'a Content,
+    Override { output: name, allowed, .. }: &Override,
+) -> Result<Vec<&'a str>, String> {
+    let mut tables = Vec::from_iter(content.dropped.values().filter(|it| it.name == *name).map(|it| &*it.table));
+    let programs = content.programs.checked();
+    let declared = Vec::from_iter(programs.iter().filter_map(|program| Some((program, program.output(name)?))));
+    if declared.iter().any(|(_, output)| output.role == Role::Hold) {
+        return Err(format!("`{name}` is declared `hold`, so it cannot be overridden"));
     }
+    // No program's range keeps an override from what another's allows.
+    let forbidding = |(_, output): &(_, &Relation)| {
+        output.columns[1].range.filter(|it| ![it.low, it.high].into_iter().all(|end| it.contains(allowed.bound(end))))
+    };
+    if let Some([range, ..]) = declared.iter().map(forbidding).collect::<Option<Vec<_>>>().as_deref() {
+        return Err(format!("`{name}` has the range {range}, so it cannot be {allowed}"));
+    }
+    tables.splice(..0, declared.iter().filter_map(|(program, output)| program.table_of(output)));
+    let set = programs.iter().flat_map(|it| &it.relations).filter(|it| it.has_setpoints()).map(|it| &*it.name);
+    let names = Vec::from_iter(BTreeSet::from_iter(set.chain(content.dropped.values().map(|it| &*it.name)))).join(", ");
+    let unknown = || format!("the program in force has no output `{name}`. Its outputs are: {names}");
+    Some(tables).filter(|it| !it.is_empty()).ok_or_else(unknown)
 }
 
 impl CoverJob {
@@ -102,7 +113,7 @@ impl CoverJob {
         let mut finder = Finder::new(&program, &grid, &topology);
         let mut restraints = Restraints::new(Orders { content, schedules, now_s: *now_s });
         let new = Vec::from_iter(new.iter().map(|wanted| {
-            let pieces = finder.first_pieces(&program, wanted)?;
+            let pieces = finder.first_pieces(content, wanted)?;
             let is_allowed = |fact: &str| wanted.shelve.iter().any(|it| it == fact || it == ALL_OTHERS);
             let each = Vec::from_iter(pieces.iter().map(|piece| &**piece));
             let objection = (!is_allowed(ALL_OTHERS)).then(|| restraints.objection_to(&each, is_allowed)).flatten();
@@ -125,26 +136,20 @@ impl<'a> Finder<'a> {
         NodeId::of(&self.gateways.name(table, id))
     }
 
-    fn first_pieces(&mut self, program: &Program, Wanted { terms, rows, .. }: &'a Wanted) -> Result<Pieces, String> {
-        let output = leased_output(program, &terms.output)?;
-        if let Some(range) = output.columns[1].range
-            && ![range.low, range.high].into_iter().all(|end| range.contains(terms.allowed.bound(end)))
-        {
-            return Err(format!("`{}` has the range {range}, so it cannot be {}", output.name, terms.allowed));
-        }
+    fn first_pieces(&mut self, content: &Content, Wanted { terms, rows, .. }: &'a Wanted) -> Result<Pieces, String> {
+        let tables = tables_with(content, terms)?;
         if rows.is_empty() {
             return Ok([Arc::new(Piece { of: terms.clone(), reach: Reach::Everywhere })].into());
         }
-        let devices = output.device_table().map_or("device", |table| &program.relations[table].name);
         let mut all = BTreeSet::new();
         for row in rows {
             let unknown =
                 || format!("the grid has no row {row}. Write its table and its id, as in feeder/f1 or inverter/i7");
             let members = Vec::from_iter(self.members_of(row).ok_or_else(unknown)?);
-            if !members.iter().any(|&(_, table, _)| table == devices) {
+            if !members.iter().any(|&(_, table, _)| tables.contains(&table)) {
                 return Err(format!(
-                    "no {devices} belongs to {row}, so this would bound no `{}` there. A row belongs to those that its cells name",
-                    output.name
+                    "no {} belongs to {row}, so this would bound no `{}` there. A row belongs to those that its cells name",
+                    tables[0], terms.output
                 ));
             }
             all.extend(members);

@@ -3,7 +3,7 @@
 use poletop_keeper::{Answer, Change};
 
 use crate::bench::{Cluster, STANDARD};
-use crate::operator::{delete, deploy, grid, program, put, put_for};
+use crate::operator::{delete, deploy, deploy_instead, grid, program, put, put_for};
 use crate::schedules::hours;
 
 const TABLES: &str = "table feeder(id; controller) at controller. table bus(id; feeder, controller) at controller.
@@ -132,4 +132,11 @@ fn a_deploy_takes_a_device_from_an_override_only_with_leave() {
     let held = deploy("next.rules", &format!("{TABLES} output limit(inverter; kw: number) at inverter hold."));
     cluster.assert_refuses(held.clone(), "override peak would no longer bound `limit` at f1i1");
     cluster.assert_warns(held.shelving(vec!["peak".into()]), "override peak would no longer bound");
+}
+
+#[test]
+fn an_output_that_was_left_unwritten_can_be_overridden() {
+    let mut cluster = running(&format!("{LIMIT} {TAGGED}"));
+    cluster.save(deploy_instead("next.rules", &format!("{TABLES} {LIMIT} {TAGGED}").replace("limit", "reactive")));
+    cluster.save(peak("limit", "at_most", 0, "feeder/f1"));
 }
