@@ -167,7 +167,7 @@ impl Directive {
     /// The gateways that it is for, unless it is for all.
     pub fn gateways(&self) -> Option<impl Iterator<Item = NodeId>> {
         match &self.piece.reach {
-            Reach::Everywhere => None,
+            Reach::Everywhere | Reach::EverywhereAsOf(_) => None,
             Reach::Devices(covers) => Some(covers.iter().map(|cover| cover.gateway)),
         }
     }

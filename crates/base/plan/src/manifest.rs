@@ -178,6 +178,11 @@ impl Manifest {
         self.overrides.binary_search_by_key(&subject, |named| named.piece.subject).is_ok()
     }
 
+    /// False if its keepers have lost a save or a lift that the other's had.
+    fn knows_as_much_as(&self, other: &Manifest) -> bool {
+        self.coverage.includes(&other.coverage) && !other.lifted.iter().any(|&subject| self.names(subject))
+    }
+
     pub fn names_the_piece(&self, name: DirectiveId) -> bool {
         self.overrides.binary_search_by_key(&name, |named| named.piece).is_ok()
     }
@@ -257,12 +262,12 @@ impl Manifests {
 
     /// Whether it would add nothing.
     pub fn supersede(&self, other: &Manifest) -> bool {
-        self.0.iter().any(|own| own.version() >= other.version() && own.coverage.includes(&other.coverage))
+        self.0.iter().any(|own| own.version() >= other.version() && own.knows_as_much_as(other))
     }
 
     pub fn add(&mut self, new: CheckedManifest) {
         if !self.supersede(&new) {
-            self.0.retain(|old| old.version() > new.version() || !new.coverage.includes(&old.coverage));
+            self.0.retain(|old| old.version() > new.version() || !new.knows_as_much_as(old));
             self.0.insert(self.0.partition_point(|old| old.version() < new.version()), new);
             self.0.drain(..self.0.len().saturating_sub(Manifests::MOST));
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::{DeviceName, NodeId};
+use crate::{DeviceName, NodeId, Revision};
 
 /// The name of the override that a stop makes, and the output that it holds at zero. It holds any other as its [`Stop`] says.
 pub const STOP: &str = "stop";
@@ -55,6 +55,8 @@ pub struct Piece {
 pub enum Reach {
     Everywhere,
     Devices(Vec<Cover>),
+    /// Every device, by a stop whose keeper knew this revision to be saved. No later one widens or moves its bounds.
+    EverywhereAsOf(Revision),
 }
 
 /// Devices behind one gateway that belong to a row which the override is on, or once did.
@@ -162,6 +164,12 @@ pub fn spell_bounds(at_least: Option<&str>, at_most: Option<&str>) -> String {
 impl Piece {
     pub fn is_everywhere(&self) -> bool {
         !matches!(self.reach, Reach::Devices(_))
+    }
+
+    /// For a stop: the last revision that may set its bounds as it likes.
+    pub fn stops_as_of(&self) -> Option<Revision> {
+        let revision = if let Reach::EverywhereAsOf(revision) = self.reach { revision } else { Revision(0) };
+        self.of.is_a_stop().then_some(revision)
     }
 
     /// There are none if it is for every device.

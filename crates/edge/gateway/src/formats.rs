@@ -17,7 +17,7 @@ use crate::driver::Owed;
 
 impl Saved {
     /// Raise it in each release that changes the form or the meaning of any field.
-    pub const FORMAT: u32 = 5;
+    pub const FORMAT: u32 = 6;
 
     /// From a file with this heading. Also gives the format that it was. `None` if this release cannot read it all.
     ///
@@ -25,6 +25,10 @@ impl Saved {
     pub fn read(heading: u32, bytes: &[u8], beside: impl Fn(&str, &[u8]) -> Option<Vec<u8>>) -> Option<(Saved, u32)> {
         if heading == Saved::FORMAT {
             return Some((whole(bytes)?, heading));
+        }
+        // It lacks only the last field.
+        if heading == 5 {
+            return Some((whole(&[bytes, &[0]].concat())?, heading));
         }
         let (saved, format) = old::read(heading, bytes, beside)?;
         Some((upgrade(saved)?, format))
@@ -56,6 +60,7 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         former_ends: Default::default(),
         silent: old.silent.into_iter().collect(),
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
+        stopped: Default::default(),
     })
 }
 
@@ -92,6 +97,14 @@ mod tests {
         fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
             true
         }
+    }
+
+    /// Release 0.6.0 wrote it, under a stop.
+    #[test]
+    fn a_file_of_format_5_opens_whole() {
+        let (saved, format) = Saved::read(5, include_bytes!("../tests/state-of-d9c0dde5"), |_, _| None).unwrap();
+        assert!(saved.assignment.unwrap().open(&Credulous).is_some() && saved.manifests.newest().is_some());
+        assert!(matches!(&saved.directives[..], [stop] if stop.sealed.directive.is_a_stop()) && format == 5);
     }
 
     /// It is that of `bus/b` in the stored cluster, whose fail-safes are 1 kW.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
 use poletop_plan::manifest::{CheckedManifest, Manifest, Manifests};
+use poletop_plan::overrides::LIMIT;
 use poletop_plan::permit::InForce;
 use poletop_plan::schedule::Mark;
 use poletop_plan::{KeyId, NodeId, Revision, Revocations, SiteId};
@@ -180,8 +181,8 @@ impl Holdings {
         match is_named {
             false if self.old_lifts.iter().any(was_lifted) => Effect::None,
             _ if self.whole.iter().any(ends_it) => Effect::None,
-            // To end a lower bound is to tighten.
-            true if !self.unfinished().any(ends_it) => Effect::BothBounds,
+            // To end a limit's lower bound is to cut it.
+            true if piece.piece.of.output != LIMIT || !self.unfinished().any(ends_it) => Effect::BothBounds,
             _ => Effect::UpperBound,
         }
     }

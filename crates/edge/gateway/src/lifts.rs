@@ -1,9 +1,9 @@
-//! An output's value is a part too. So a lifted upper bound holds until the values under it are from the manifest's plan and rows.
+//! An output's value is a part too. So a lifted bound holds until the values under it are from the manifest's plan and rows.
 
 use std::sync::Arc;
 
 use poletop_plan::directive::Subject;
-use poletop_plan::overrides::Piece;
+use poletop_plan::overrides::{Override, Piece};
 use poletop_plan::{NodeId, Revision};
 use poletop_protocol::timing::PATIENCE;
 
@@ -15,6 +15,8 @@ use crate::outputs::{Outputs, Port};
 pub struct Lifted {
     pub subject: Subject,
     pub piece: Arc<Piece>,
+    /// As far as they still hold.
+    pub terms: Option<Arc<Override>>,
     /// That of the manifest which ended it.
     revision: Revision,
     /// An answer rests on that manifest's rows if its readings are from then on.
@@ -24,8 +26,12 @@ pub struct Lifted {
 }
 
 impl Lifted {
-    pub fn new(subject: Subject, piece: Arc<Piece>, revision: Revision, fresh_from: Instant) -> Lifted {
-        Lifted { subject, piece, revision, fresh_from, others: None }
+    pub fn new(
+        (subject, piece, terms): (Subject, Arc<Piece>, Option<Arc<Override>>),
+        revision: Revision,
+        fresh_from: Instant,
+    ) -> Lifted {
+        Lifted { subject, piece, terms, revision, fresh_from, others: None }
     }
 
     /// Notes what is known of other gateways' rows, and has `host` asked if that is not enough.
@@ -36,7 +42,7 @@ impl Lifted {
         outputs.clearance.has_their_rows((*question, wait), dated, (host, now + PATIENCE), now)
     }
 
-    /// Whether it holds down any value that is not of the manifest in force, as far as this gateway's own parts go.
+    /// Whether it bounds any value that is not of the manifest in force, as far as this gateway's own parts go.
     pub fn is_needed(&self, outputs: &Outputs, now: Instant) -> bool {
         let saves = &outputs.saves;
         let fresh_from = if saves.doubts_its_permit { Instant::NEVER } else { self.fresh_from };
@@ -50,6 +56,7 @@ impl Lifted {
     }
 
     fn bounded<'a>(&self, outputs: &'a Outputs) -> impl Iterator<Item = &'a Port> {
-        outputs.ports().iter().filter(|port| self.piece.bounds(&port.device, &port.name)).flat_map(Port::with_claimants)
+        let ports = outputs.ports().iter().filter(|port| port.may_yet_move());
+        ports.filter(|port| self.piece.bounds(&port.device, &port.name)).flat_map(Port::with_claimants)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Subject};
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::manifest::{CheckedManifest, SealedManifest};
-use poletop_plan::overrides::{Allowed, Override, Piece};
+use poletop_plan::overrides::{Allowed, LIMIT, Override, Piece};
 use poletop_plan::permit::{InForce, Inventory};
 use poletop_plan::schedule::Mark;
 use poletop_plan::{Assignment, DeviceName, NodeId, Revocations};
@@ -21,7 +21,8 @@ use crate::booklet::Fetching;
 use crate::clearance::ISLAND;
 use crate::holdings::{Effect, Holdings, Parts};
 use crate::lifts::Lifted;
-use crate::outputs::Port;
+use crate::outputs::{Outputs, Port};
+use crate::outside::Outside;
 use crate::saves::LONGEST_DELIVERY;
 use crate::{Gateway, Instant, Saved};
 
@@ -173,12 +174,17 @@ impl Overrides {
         found.into_iter().map(|(.., terms)| terms).collect()
     }
 
+    fn bound(&self, outputs: &mut Outputs, out: &mut Outside) {
+        let as_of = self.applied.iter().filter_map(|(_, piece, _)| piece.stops_as_of()).min();
+        outputs.bound(|port| self.of(port).into_iter().cloned().collect(), as_of, out);
+    }
+
     /// False for the mere upper bound of an override that has both.
     fn has_in_full(&self, terms: &Arc<Override>) -> bool {
         self.applied.iter().any(|(_, piece, _)| piece.of == *terms)
     }
 
-    /// Works out what each piece does. An upper bound that has just ended is `lifted`. True if any bounds may have changed.
+    /// Works out what each piece does. One that has just ended is `lifted`. True if any bounds may have changed.
     fn apply(&mut self, revocations: &Revocations, fresh_from: Instant) -> bool {
         let terms_of = |directive: &Directive| match self.holdings.effect(directive, revocations) {
             Effect::None => None,
@@ -191,13 +197,14 @@ impl Overrides {
         let subjects = BTreeSet::from_iter(applied.iter().map(|&(subject, ..)| subject));
         self.lifted.retain(|it| !subjects.contains(&it.subject));
         let known = BTreeSet::from_iter(self.lifted.iter().map(|it| it.subject));
-        for (subject, piece, _) in self.applied.iter().filter(|(it, ..)| !subjects.contains(it) && !known.contains(it))
+        for (subject, piece, terms) in
+            self.applied.iter().filter(|(it, ..)| !subjects.contains(it) && !known.contains(it))
         {
-            self.lifted.push(Lifted::new(*subject, piece.clone(), self.holdings.whole_up_to(), fresh_from));
+            // To end a limit's lower bound is to cut it, which never waits.
+            let terms = if terms.output == LIMIT { upper_bound_of(terms) } else { Some(terms.clone()) };
+            self.lifted.push(Lifted::new((*subject, piece.clone(), terms), self.holdings.whole_up_to(), fresh_from));
         }
-        applied.extend(
-            self.lifted.iter().filter_map(|it| Some((it.subject, it.piece.clone(), upper_bound_of(&it.piece.of)?))),
-        );
+        applied.extend(self.lifted.iter().filter_map(|it| Some((it.subject, it.piece.clone(), it.terms.clone()?))));
         // A piece that is only sealed afresh changes nothing, and thousands come together.
         applied.sort();
         applied.dedup();
@@ -370,7 +377,7 @@ impl Gateway {
         let spent = overrides.spent(revocations);
         overrides.directives.forget(&spent);
         if overrides.apply(revocations, booklet.fresh_from()) || news == News::Outputs {
-            devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
+            overrides.bound(&mut devices.outputs, out);
         }
         if let Some(manifest) = overrides.holdings.in_force().filter(|_| has_settled) {
             // The keepers may have lifted such a one without knowing that it is here.
@@ -405,7 +412,7 @@ impl Gateway {
         if !ended.is_empty() {
             ended.values().for_each(|piece| out.notice(format!("the override {:?} is lifted", piece.of.name)));
             overrides.applied.retain(|(subject, ..)| !ended.contains_key(subject));
-            devices.outputs.bound(|port| overrides.of(port).into_iter().cloned().collect(), out);
+            overrides.bound(&mut devices.outputs, out);
             out.wake_by(out.now);
         }
     }

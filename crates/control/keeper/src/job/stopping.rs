@@ -1,6 +1,7 @@
 //! While a stop is in force, a change is refused if it would widen or move the bounds within which that holds any device.
 //!
-//! The stop itself names no bounds. They are in the plan, so the plans before and after are compared.
+//! The stop itself names no bounds. They are in the plan, so the plans before and after are compared. A change that cannot be
+//! refused, since it was logged first or is the end of a lifetime, is kept from those bounds by each gateway.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use poletop_language::belonging::ids_of;
 use poletop_language::{Gateways, Role, Stop};
 use poletop_plan::NodeId;
-use poletop_plan::overrides::Reach;
 
 use super::covering::{members, open};
 use crate::ledger::{Content, Pieces, terms_of};
@@ -35,7 +34,7 @@ pub struct CountedOutput {
 
 impl CensusJob {
     pub fn is_for_all(&self) -> bool {
-        self.pieces.iter().any(|piece| piece.reach == Reach::Everywhere)
+        self.pieces.iter().any(|piece| piece.is_everywhere())
     }
 
     /// It is empty if no such output is leased or dropped.

@@ -69,9 +69,11 @@ impl Keeper {
         self.overrides.covered = Some(covered);
     }
 
+    /// One that has been passed on already stays as it was.
     fn piece_of_a_stop(&self, stop: &Request) -> Arc<Piece> {
         let terms = stop.override_terms(self.clock.wall).expect("nothing in a stop can be wrong");
-        Arc::new(Piece { of: Arc::new(terms), reach: Reach::Everywhere })
+        let new = || Arc::new(Piece { of: Arc::new(terms), reach: Reach::EverywhereAsOf(self.ledger().confirmed) });
+        self.overrides.found.range(stop.subject().pieces()).next().map_or_else(new, |(_, it)| it.piece.clone())
     }
 
     /// Answers or logs one of those that need no [`CoverJob`]. A copy of a request that is in the log waits for that.

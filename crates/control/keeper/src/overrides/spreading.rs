@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
@@ -15,6 +16,8 @@ use crate::{Action, Keeper, TICK};
 
 /// That takes about 10 ms, and serves some 500 gateways.
 const SEALS_IN_A_TICK: usize = 128;
+/// A leader that is in reach has usually brought a keeper up to date by then.
+const CATCHING_UP: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Spreading {
@@ -30,6 +33,8 @@ pub struct Spreading {
     deadlines: BTreeMap<Subject, Instant>,
     unsealed: VecDeque<Directive>,
     rests_until: Option<Instant>,
+    /// While this keeper has yet to catch up: when it is to go by its disk.
+    disks_turn: Option<Instant>,
 }
 
 impl Spreading {
@@ -127,7 +132,6 @@ impl Keeper {
         self.ledger().content.revoked.len() as u64
     }
 
-    /// A disk may be old, so nothing is taken from the ledger before this keeper has caught up.
     pub(super) fn spread_overrides(&mut self) {
         let (ledger, generation, followed) = (self.ledger(), self.generation(), &self.overrides.spreading);
         let (overrides, deploy) = (ledger.overrides.clone(), ledger.content.rewired());
@@ -137,7 +141,28 @@ impl Keeper {
             self.keep_forgotten_overrides(&overrides);
             self.overrides.spreading.follow(&overrides, generation, deploy);
         }
+        self.spread_from_the_disk();
         self.seal_directives();
+    }
+
+    /// With no leader, an area that returns is given the plan on this board's disk, so it must be given the overrides too. That disk
+    /// may be old. But a piece that no manifest names has only its upper bound, and any manifest that knows of its lift ends it.
+    fn spread_from_the_disk(&mut self) {
+        let (is_behind, generation) = (self.outside.is_some() && !self.is_dormant(), self.generation());
+        let turn = &mut self.overrides.spreading.disks_turn;
+        *turn = turn.or(Some(self.now + CATCHING_UP)).filter(|_| is_behind);
+        if turn.is_none_or(|at| self.now < at) || self.knows_of_a_leader() {
+            return;
+        }
+        self.overrides.spreading.disks_turn = Some(Instant::NEVER);
+        for (subject, saved, piece) in self.ledger().overrides.clone().pieces_since(&Overrides::default()) {
+            let directive = Directive { subject, generation, saved: saved.saved, piece: piece.clone() };
+            match directive.saved {
+                Some(_) => self.overrides.spreading.give_once(directive.id(), directive),
+                // Only its name can end it, so the keepers must know that it has gone out again.
+                None => self.pass_on_unsaved(subject, directive.piece),
+            }
+        }
     }
 
     /// A new era may lack some that this keeper has spread. Its controller would not report those, since it had them from here.

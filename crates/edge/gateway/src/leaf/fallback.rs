@@ -44,11 +44,10 @@ impl Fallback {
         self.rows.iter().map(|(place, row)| (&duty.inputs[*place], row)).filter(|(input, _)| !input.is_scheduled)
     }
 
-    /// The rows of the duty's devices are known from then.
-    pub fn await_rows(&mut self, until: Instant, devices: &mut Devices) {
-        if self.awaited_until.replace(until) != Some(until) {
-            self.ports.iter().for_each(|&port| devices.outputs.await_rows(port, until));
-        }
+    /// The rows of the duty's devices are known from then. Nothing waits for them beyond the `limit`.
+    pub fn await_rows(&mut self, known: Instant, limit: Instant, devices: &mut Devices) {
+        self.awaited_until = Some(known);
+        self.ports.iter().for_each(|&port| devices.outputs.await_rows(port, known.min(limit), known == Instant::NEVER));
     }
 
     pub fn is_waiting(&self, now: Instant) -> bool {

@@ -129,8 +129,7 @@ impl Plan {
     pub fn follow_schedules(&mut self, frame: u64, devices: &mut Devices, out: &Outside) {
         let Some(mut fallback) = self.fallback.take() else { return };
         if fallback.is_waiting(out.now) {
-            fallback
-                .await_rows(self.has_its_rows_from(devices, out).min(self.charge.started + LONGEST_DELIVERY), devices);
+            fallback.await_rows(self.has_its_rows_from(devices, out), self.charge.started + LONGEST_DELIVERY, devices);
         }
         fallback.follow(&self.charge, if self.is_reading { frame } else { 0 }, devices, out.now);
         self.fallback = Some(fallback);

@@ -120,6 +120,9 @@ impl Port {
             Right::Write if self.kept_failsafe.is_some() && self.last().is_none() => {
                 self.fail_safe_unnumbered(revision, failsafe, out)
             }
+            Right::Write if self.last().is_none_or(Write::is_unnumbered) && self.may_lack_a_bound(failsafe) => {
+                self.fail_safe_unnumbered(revision, failsafe, out)
+            }
             Right::IfVacant if self.writer.if_vacant != Some(bounded) => {
                 self.writer.if_vacant = Some(bounded);
                 self.writer.tell(Action::WriteIfVacant(self.writer.unnumbered(revision, bounded, out)), out);
@@ -174,7 +177,8 @@ impl Port {
         // One that it keeps may be an old disk's, and the device may have had later revisions than that.
         let newest = self.kept_failsafe.and(self.newest_plan());
         let write = self.writer.unnumbered(newest.unwrap_or(revision), failsafe, out);
-        let may_raise = out.permit_number.is_some() || *self.name != *LIMIT;
+        let has_caught_up = out.permit_number.is_some() && !self.may_lack_a_bound(declared);
+        let may_raise = has_caught_up || *self.name != *LIMIT;
         // A settled value may be beyond what a schedule or a state now allows.
         let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
         let action = match write.clone() {

@@ -166,6 +166,7 @@ impl Port {
         // A first write does not fail safe for a program that is about to speak. Nor may it pass a fail-safe that rows are yet to bound.
         let is_premature = last.is_none() && claims[won].computed(time).is_none();
         let must_wait = unheard.any(|it| is_premature || it.port.last().is_none() && it.port.awaits_its_rows(out));
+        let must_wait = must_wait || is_premature && self.may_lack_a_bound(claims[won].failsafe);
         if self.right != Right::Write || must_wait || !self.claimants.iter().any(Claimant::has_claimed) {
             return;
         }

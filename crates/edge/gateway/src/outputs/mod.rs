@@ -363,6 +363,7 @@ impl Port {
     fn advance(&mut self, saves: &Saves, out: &mut Outside) {
         self.follow_schedules(out);
         self.keep_a_tighter_failsafe(saves);
+        self.fix_a_stops_bounds(out.now);
         self.writer.lapse_if_due(out);
         self.pay_if_held(out);
         // It has been dropped, or the host that gave its command has been revoked.
@@ -393,7 +394,7 @@ impl Port {
         if before.is_none() || !self.right.covers(kind) || is_returning {
             self.floor = self.floor.max(revision);
         }
-        self.assigned = Some((revision, kind.clone()));
+        (self.assigned, self.scheduled.lacks_its_rows) = (Some((revision, kind.clone())), false);
         // The disk may be old, and the last start may have got as far as this plan.
         self.writer.owed = self.writer.owed.map(|owed| self.assigned_failsafe().unwrap_or(owed));
     }

@@ -4,7 +4,7 @@ use poletop_plan::Command;
 use poletop_protocol::Reason;
 use poletop_protocol::timing::PATIENCE;
 
-use super::{Grant, Offer, Port};
+use super::{Grant, Offer, Outputs, Port, Right};
 use crate::Instant;
 use crate::clearance::{Clearance, LONG_LAPSE, Return, Returner};
 use crate::saves::Saves;
@@ -47,10 +47,27 @@ impl Returning {
     }
 }
 
+impl Outputs {
+    /// The leader has just said what is saved, which does for a while in place of a first answer.
+    pub fn note_permit(&mut self, now: Instant) {
+        self.ports.each(|Port { has_had_an_answer, right, returning, .. }| {
+            if !*has_had_an_answer || *right != Right::Write {
+                returning.in_touch_until = returning.in_touch_until.max(now + PATIENCE);
+            }
+        });
+    }
+}
+
 impl Port {
-    /// One that has never been in service here has its permit to go by.
+    /// An output that has never been in service here goes by the age of its permit.
     pub(super) fn has_long_lapsed(&self, now: Instant) -> bool {
-        self.has_had_an_answer && self.returning.in_touch_until + LONG_LAPSE < now
+        let could_have = self.has_had_an_answer || self.right == Right::Write && (self.is_leased() || self.is_hold());
+        could_have && self.returning.in_touch_until + LONG_LAPSE < now
+    }
+
+    /// Whether its hosts answer, and it has no cause to think that it has missed a save.
+    pub(super) fn is_in_touch(&self, now: Instant) -> bool {
+        !self.has_long_lapsed(now) || self.returning.unread_until > Some(now)
     }
 
     /// Notes that hosts answer. If the output has long lapsed, that begins or carries on its wait.

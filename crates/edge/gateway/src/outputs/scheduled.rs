@@ -18,6 +18,8 @@ pub struct Scheduled {
     is_overtaken: bool,
     /// Until then the device's rows may be on their way.
     pub awaited_until: Option<Instant>,
+    /// Whether the gateway knows that it lacks the latest.
+    pub lacks_its_rows: bool,
 }
 
 impl Scheduled {
@@ -35,8 +37,9 @@ impl Scheduled {
 }
 
 impl Outputs {
-    pub fn await_rows(&mut self, port: PortId, until: Instant) {
-        self.ports[port].scheduled.awaited_until = Some(until);
+    pub fn await_rows(&mut self, port: PortId, until: Instant, are_lacking: bool) {
+        let scheduled = &mut self.ports[port].scheduled;
+        (scheduled.awaited_until, scheduled.lacks_its_rows) = (Some(until), are_lacking);
     }
 
     /// Gives the writes that the driver has yet to be handed their present fail-safes.

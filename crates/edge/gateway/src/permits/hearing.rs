@@ -75,6 +75,7 @@ impl Gateway {
         take(&mut self.permits, permit, sealer, &mut self.out);
         self.overrides.note_permit(permit.in_force(), self.out.now);
         self.booklet.note_permit(permit, self.out.now);
+        self.devices.outputs.note_permit(self.out.now);
         self.hosts.search_again();
         if brings_a_device {
             self.devices.outputs.note_handover(self.out.now);

@@ -315,6 +315,83 @@ fn a_plan_that_comes_early_loosens_neither_a_value_nor_a_failsafe() {
     }
 }
 
+fn battery(revision: u64, take: Option<Take>, stop: Stop) -> Plan {
+    Plan::new(revision, [output("discharge", OutputKind::Leased { failsafe: Number::ZERO, take, stop })])
+}
+
+fn with_terms(mut directive: Directive, change: impl FnOnce(&mut Override)) -> Directive {
+    change(Arc::make_mut(&mut Arc::make_mut(&mut directive.piece).of));
+    directive
+}
+
+fn on_the_battery(bounds: (Option<f64>, Option<f64>)) -> Directive {
+    with_terms(piece(1, bounds, "i"), |it| it.output = "discharge".into())
+}
+
+#[test]
+fn only_a_plan_that_was_saved_before_a_stop_widens_or_moves_its_bounds() {
+    let one = Stop::At(Number::ONE);
+    for (as_of, later, expected) in [(1, Stop::Never, 0.0), (1, one, 0.0), (2, Stop::Never, -10.0), (2, one, 1.0)] {
+        let mut rig = Rig::new(battery(1, None, Stop::At(Number::ZERO)));
+        let mut stop = with_terms(at_most(0.0), |it| it.name = "stop".into());
+        Arc::make_mut(&mut stop.piece).reach = Reach::EverywhereAsOf(Revision(as_of));
+        rig.compute(-10.0);
+        rig.impose(stop);
+        rig.compute(-10.0);
+        rig.deploy(battery(2, None, later));
+        for _start in 0..2 {
+            (0..10).for_each(|_| rig.compute(-10.0));
+            assert_eq!(rig.equipment()[0], expected);
+            rig.restart(rig.disk.clone());
+            rig.wait(START);
+        }
+        rig.lift(1);
+        (0..5).for_each(|_| rig.compute(-10.0));
+        assert_eq!(rig.equipment()[0], -10.0);
+    }
+}
+
+#[test]
+fn a_plan_that_comes_early_passes_no_lower_bound_that_is_on_its_way() {
+    for take in [None, Some(Take::Min), Some(Take::Max)] {
+        let (mut rig, on_its_way) = (Rig::new(battery(1, take, Stop::Never)), on_the_battery((Some(0.0), None)));
+        rig.compute(0.0);
+        rig.name(&on_its_way);
+        rig.deploy(battery(2, take, Stop::Never));
+        (0..20).for_each(|_| rig.compute(-10.0));
+        rig.give(on_its_way);
+        rig.compute(-10.0);
+        assert!(rig.written().iter().all(|&(value, _)| value == 0.0));
+    }
+}
+
+#[test]
+fn a_lifted_lower_bound_holds_until_the_output_is_on_the_plan_that_was_saved_before_the_lift() {
+    let mut rig = Rig::new(battery(1, Some(Take::Max), Stop::Never));
+    rig.impose(on_the_battery((Some(0.0), None)));
+    rig.compute(-10.0);
+    rig.deploy(battery(2, Some(Take::Max), Stop::Never));
+    rig.lift(1);
+    assert_eq!(rig.equipment()[0], 0.0);
+    (0..10).for_each(|_| rig.compute(-2.0));
+    assert_eq!(rig.equipment()[0], -2.0);
+    assert!(rig.written().iter().all(|&(value, _)| value >= -2.0));
+}
+
+#[test]
+fn a_lift_that_is_known_only_by_name_answers_restored_keepers() {
+    let mut rig = long_limited_to(5.0);
+    let lifted = Directive { saved: None, ..at_most(0.0) };
+    rig.impose(lifted.clone());
+    // As after an upgrade, no position shows that the backup lacks the lift.
+    let backup = rig.keepers.saves.clone();
+    rig.save(|manifest| (manifest.overrides, manifest.lifted) = (Vec::new(), vec![Subject(1)]));
+    rig.restore_the_keepers(backup);
+    rig.give(lifted);
+    (0..10).for_each(|_| rig.compute(5.0));
+    assert_eq!(rig.equipment(), [5.0, 1.5]);
+}
+
 #[test]
 fn a_piece_that_its_manifest_names_is_asked_for_and_its_lack_is_reported() {
     let mut rig = long_limited_to(5.0);
