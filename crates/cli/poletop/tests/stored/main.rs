@@ -145,15 +145,20 @@ fn the_stores_of_ca7f9eb1_open_whole() {
 
 #[test]
 fn the_stores_of_a79917ef_open_whole() {
-    assert_those_of_format_4_open_whole("a79917ef");
+    assert_those_with_overrides_open_whole("a79917ef");
 }
 
 #[test]
 fn the_stores_of_1dd232bf_open_whole() {
-    assert_those_of_format_4_open_whole("1dd232bf");
+    assert_those_with_overrides_open_whole("1dd232bf");
 }
 
-fn assert_those_of_format_4_open_whole(commit: &str) {
+#[test]
+fn the_stores_of_d9c0dde5_open_whole() {
+    assert_those_with_overrides_open_whole("d9c0dde5");
+}
+
+fn assert_those_with_overrides_open_whole(commit: &str) {
     let fixture = upgraded(commit);
     assert_the_same_rows_and_overrides(&fixture);
     assert_the_others_have_it_all(fixture, [5.5, 7.5, 0.0]);
@@ -161,7 +166,7 @@ fn assert_those_of_format_4_open_whole(commit: &str) {
 
 #[test]
 fn an_earlier_backup_is_restored_whole() {
-    for commit in ["a79917ef", "1dd232bf"] {
+    for commit in ["a79917ef", "1dd232bf", "d9c0dde5"] {
         let mut fixture = Fixture::of(commit);
         for keeper in ["s1", "s2", "s3"] {
             std::fs::remove_dir_all(fixture.path(&format!("cluster/controllers/{keeper}/data"))).unwrap();
@@ -176,7 +181,7 @@ fn an_earlier_backup_is_restored_whole() {
 
 #[test]
 fn the_restores_in_an_earlier_log_add_up_to_what_they_did() {
-    for name in ["a79917ef-restored", "1dd232bf-restored"] {
+    for name in ["a79917ef-restored", "1dd232bf-restored", "d9c0dde5-restored"] {
         let mut fixture = Fixture::of(name);
         fixture.start(&["s1", "s2", "s3"]);
         assert_the_history_goes_on(&fixture);
