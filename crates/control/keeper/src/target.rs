@@ -54,7 +54,7 @@ impl Target {
 
     /// The last deploy of any of it. Patches do not count.
     pub fn last_deploy(&self, content: &Content) -> Option<Revision> {
-        let editions = self.programs.iter().filter_map(|name| content.programs.editions_of(name).last());
+        let editions = self.programs.iter().filter_map(|name| content.programs.last_edition_of(name));
         let of_the_grid = content.deploys_but_for_patches().find(|it| self.grid && it.is_of_the_grid);
         editions.map(|it| it.revision).chain(of_the_grid.map(|it| it.revision)).max()
     }

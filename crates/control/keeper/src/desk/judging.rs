@@ -42,7 +42,9 @@ impl Keeper {
         let can_judge = |keeper: &Keeper, next: &Request| {
             !matches!(next.change, Change::Revoke { .. }) || !keeper.raft.raft.has_pending_conf()
         };
-        let Some((ticket, request)) = self.take_request(&[], can_judge) else { return self.end_overdue_facts() };
+        let Some((ticket, request)) = self.take_request(&[], can_judge) else {
+            return self.end_overdue_facts() || self.try_to_resume();
+        };
         if let Some(reason) = self.objection(&request) {
             self.refuse((ticket, request), reason);
         } else if request.change.is_of_a_schedule() {
@@ -258,6 +260,7 @@ impl Keeper {
             debts,
             gained_by_overrides: _,
             assumes_no_stop: _,
+            of_the_keepers: _,
         } = product;
         let (mut answers, mut changes) = (Vec::new(), Vec::new());
         for (((request, record), edit), revision) in

@@ -7,6 +7,7 @@
 
 mod canvassing;
 mod deadlines;
+mod halting;
 mod issuing;
 mod judging;
 mod lifetimes;
@@ -73,6 +74,8 @@ pub struct Desk {
     logging: Option<schedules::Logging>,
     /// The revision at which this leader last tried to answer a loss with a restore that came before it.
     stood_by: Revision,
+    /// The same for resuming a halted program.
+    tried_to_resume: Revision,
     /// The latest save of a schedule that a controller has told of.
     save_seen: u64,
 }
@@ -85,6 +88,7 @@ enum Purpose {
     End(Vec<Revision>),
     /// This build does not make the plan that was saved, or a restore must be put above a revision from before it.
     Replan,
+    Resume,
     /// No longer for anything.
     Moot,
 }
@@ -116,6 +120,7 @@ impl Desk {
             cut: None,
             logging: None,
             stood_by: Revision(0),
+            tried_to_resume: Revision(0),
             save_seen: 0,
         }
     }
@@ -143,6 +148,7 @@ impl Desk {
             Purpose::Judge(batch) => asked_for(batch.first()),
             Purpose::End(_) => "the end of a temporary fact".to_owned(),
             Purpose::Replan => "a new plan of what is saved".to_owned(),
+            Purpose::Resume => "a halted program, in case it can run again".to_owned(),
             Purpose::Moot => asked_for(None),
         };
         let is_long = |began: Instant| now - began >= LONG_COMPILE;
@@ -196,7 +202,7 @@ impl Keeper {
         if std::mem::replace(&mut self.desk.office, office) == office {
             return;
         }
-        (self.desk.publishing.is_pushed, self.desk.stood_by) = (false, Revision(0));
+        (self.desk.publishing.is_pushed, self.desk.stood_by, self.desk.tried_to_resume) = Default::default();
         self.desk.vouching.clear();
         self.desk.lifetimes = Lifetimes::default();
         self.desk.permits.leave_office();
@@ -251,18 +257,23 @@ impl Keeper {
         }
     }
 
-    fn finish_job(&mut self, Compiled { result, was_cut_short, .. }: Compiled) {
+    fn finish_job(&mut self, Compiled { mut result, was_cut_short, .. }: Compiled) {
         let Some((purpose, began)) = self.desk.job.take() else { return };
         self.desk.publishing.rest_after(began, self.now);
-        if !matches!(purpose, Purpose::Judge(_) | Purpose::Moot) {
+        if !matches!(purpose, Purpose::Judge(_) | Purpose::Resume | Purpose::Moot) {
             self.desk.retry.note(self.now, was_cut_short);
+        }
+        if let Ok(product) = &mut result
+            && let Some(what) = product.of_the_keepers.take()
+        {
+            return self.save_own_deploy(purpose, what, std::mem::take(product));
         }
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
             Purpose::Judge(batch) => self.guard_overrides(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Replan => self.finish_replanning(result),
-            Purpose::Moot => {}
+            Purpose::Resume | Purpose::Moot => {}
         }
     }
 }

@@ -4,6 +4,7 @@ mod addresses;
 mod before;
 mod decide;
 mod departures;
+mod halting;
 mod leaving;
 mod moving;
 mod narrowing;
@@ -112,6 +113,8 @@ pub(crate) enum Task {
     End(Vec<Revision>),
     /// Makes the plan of what is saved already, as a new revision.
     Replan,
+    /// Deploys a halted program again, if it can run.
+    Resume,
 }
 
 /// What a job is for, from what is most easily refused to what cannot be.
@@ -160,6 +163,8 @@ pub(crate) struct Product {
     pub gained_by_overrides: Size,
     /// It was judged while no stop was in force, and must be judged again if one is.
     pub assumes_no_stop: bool,
+    /// Its line of the history, if it is a deploy that nobody asked for. That must be saved before what the job was for.
+    pub of_the_keepers: Option<String>,
     /// Why the boards cannot keep the promises with the plan, if they cannot. Only the job itself reads it.
     #[serde(skip)]
     pub unfit: Diagnostics,
@@ -185,7 +190,11 @@ impl Job {
     }
 
     pub fn work(&self) -> Work {
-        let Task::Changes(changes) = &self.task else { return Work::Saved };
+        let changes = match &self.task {
+            Task::Changes(changes) => changes,
+            Task::Resume => return Work::NewProgram,
+            _ => return Work::Saved,
+        };
         let work = |request: &Request| match request.change {
             Change::Deploy { .. } | Change::Shadow { .. } => Work::NewProgram,
             Change::PutFile { .. } | Change::PatchGrid { .. } => Work::PutFile,
@@ -231,7 +240,8 @@ impl Job {
                     if refusals.is_empty() { Ok(it) } else { Err(refusals) }
                 })
             }
-            Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
+            Task::End(facts) => self.produce_most(&[Edit::End(facts)], planner),
+            Task::Resume => self.resume(planner),
             Task::Replan => self.produce(&[Edit::Replan], planner),
         };
         let product = product.map(|it| Product { gained_by_overrides: self.gained_by_overrides(&it.edits), ..it });
@@ -262,7 +272,7 @@ impl Job {
     fn produce_most(&self, edits: &[Edit], planner: &mut Planner) -> Result<Product, Diagnostics> {
         match self.produce(edits, planner) {
             Err(_) if edits.len() > 1 => self.produce_most(&edits[..edits.len() / 2], planner),
-            result => result,
+            result => result.or_else(|refusal| self.halt_for(&edits[0], refusal, planner)),
         }
     }
 
@@ -370,6 +380,7 @@ impl Job {
                         warnings.0.extend(doubt_of_revoking(&content, name));
                         warnings.0.extend(hostless(&plan.slices));
                     }
+                    warnings.0.extend(halting::halted_readers(&content, edits));
                     warnings.0.extend(uncovered(&content, edits));
                     warnings.0.extend(needless_deletes(&self.content, edits));
                     product.warnings = warnings.to_string();

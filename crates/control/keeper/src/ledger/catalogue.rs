@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use poletop_language::{Diagnostics, Program, Programs};
+use poletop_language::{Diagnostics, HALTED, Program, Programs};
 use poletop_plan::{ProgramName, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,12 @@ pub struct Edition {
     pub revision: Revision,
     /// `None` if it removed the program.
     pub text: Option<Arc<ProgramText>>,
+}
+
+impl Edition {
+    fn is_halted(&self) -> bool {
+        self.text.as_ref().is_some_and(|it| it.text.ends_with(HALTED))
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,6 +75,25 @@ impl Catalogue {
     /// Oldest first.
     pub fn editions_of(&self, name: &ProgramName) -> &[Edition] {
         self.editions.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    /// The last that did more than halt it or resume it.
+    pub fn last_edition_of(&self, name: &ProgramName) -> Option<&Edition> {
+        fn written(edition: &Edition) -> Option<&str> {
+            edition.text.as_ref().map(|it| it.text.strip_suffix(HALTED).unwrap_or(&it.text))
+        }
+        let editions = self.editions_of(name);
+        let is_the_keepers =
+            |[old, new]: [&Edition; 2]| old.is_halted() != new.is_halted() && written(old) == written(new);
+        editions
+            .windows(2)
+            .rfind(|pair| !is_the_keepers([&pair[0], &pair[1]]))
+            .map(|pair| &pair[1])
+            .or(editions.first())
+    }
+
+    pub fn halted(&self) -> impl Iterator<Item = &ProgramName> {
+        self.editions.iter().filter(|(_, all)| all.last().is_some_and(Edition::is_halted)).map(|(name, _)| name)
     }
 
     /// Of all programs, removed or not, oldest first.

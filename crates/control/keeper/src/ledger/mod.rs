@@ -273,7 +273,10 @@ impl Ledger {
         });
         let hazards = self.content.programs.linked().into_iter().flat_map(|it| &it.programs.hazards.0);
         let hazards = hazards.map(|it| format!("{}. They go on running, but {}", it.title, it.help.join(", and ")));
-        self.loss.map(|loss| loss.to_string()).into_iter().chain(out_of_reach).chain(hazards)
+        let halted = self.content.programs.halted().map(|name| {
+            format!("the program {name} is halted, since it cannot run with the facts in force. It claims no more than its fail-safes until it or they are mended: `poletop history` says why")
+        });
+        self.loss.map(|loss| loss.to_string()).into_iter().chain(out_of_reach).chain(hazards).chain(halted)
     }
 
     /// The newest revision that it has the content of. The leap after a loss does not count.

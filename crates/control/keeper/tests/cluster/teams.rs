@@ -507,3 +507,38 @@ fn a_limited_keys_repeated_stops_are_one() {
     reasons.sort();
     assert_eq!(reasons, ["another's", "closed 4"]);
 }
+
+#[test]
+fn a_program_that_faults_on_anothers_fact_is_halted_until_it_can_run_again() {
+    let shared = "fact thermal_cap(inverter; kw: number) at inverter.";
+    let faults = [
+        "limit(I, 1 / Kw) if thermal_cap(I, Kw).",
+        "failsafe limit(I, 1 / Kw) if thermal_cap(I, Kw).",
+        "view least(kw: 1..9). least(min Kw) if thermal_cap(_, Kw). limit(I, Kw) if inverter(I, _, _), least(Kw).",
+    ];
+    for fault in faults {
+        let mut cluster = Cluster::of_three_teams();
+        cluster.save(deploy("frail.rules", &format!("{} {shared} {fault}", text("market", 4))));
+        let halted = |cluster: &mut Cluster| {
+            cluster.run_for(seconds(3));
+            Vec::from_iter(cluster.read().programs().halted().map(ToString::to_string))
+        };
+        let answer = cluster.try_change(put("thermal_cap inverter=f1i0 kw=0"));
+        assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("halted")), "{answer:?}");
+        assert_eq!(halted(&mut cluster), ["market"]);
+        let leader = cluster.settle(3);
+        assert!(cluster.boards[leader].keeper.as_ref().unwrap().status().alarms.concat().contains("market is halted"));
+
+        cluster.save(delete("thermal_cap inverter=f1i0"));
+        assert!(halted(&mut cluster).is_empty());
+        cluster.save(roll_back("market"));
+        assert_eq!(cluster.files(), "curtail market-4 thermal-5");
+    }
+}
+
+#[test]
+fn a_fact_that_only_the_faulty_program_reads_is_refused() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(deploy("frail.rules", &(text("market", 4) + " limit(I, 1 / Kw) if market_cap(I, Kw).")));
+    cluster.assert_refuses(put("market_cap inverter=f1i0 kw=0"), "frail.rules");
+}

@@ -1,0 +1,35 @@
+//! Logs the deploys by which the keepers halt and resume a program. See `job::halting`.
+
+use super::Purpose;
+use crate::Keeper;
+use crate::job::{Product, Task};
+
+impl Keeper {
+    /// Once for each change, and only when no other waits.
+    pub(super) fn try_to_resume(&mut self) -> bool {
+        let ahead = self.ahead();
+        let planned = ahead.content.planned;
+        if ahead.loss.is_some()
+            || ahead.content.programs.halted().next().is_none()
+            || self.desk.tried_to_resume == planned
+        {
+            return false;
+        }
+        self.desk.tried_to_resume = planned;
+        self.start_job(Task::Resume, Purpose::Resume);
+        true
+    }
+
+    /// Whatever the job was for is tried again afterwards.
+    pub(super) fn save_own_deploy(&mut self, purpose: Purpose, what: String, product: Product) {
+        match purpose {
+            Purpose::Judge(batch) => self.desk.requests.put_back(batch),
+            Purpose::End(_) => self.desk.lifetimes.try_again(),
+            Purpose::Resume => self.desk.tried_to_resume = Default::default(),
+            Purpose::Plan(_) | Purpose::Replan | Purpose::Moot => return,
+        }
+        if !(product.assumes_no_stop && self.knows_of_a_stop()) {
+            self.save(vec![(None, self.record(what))], product);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+# One program's fault had another team's tag refused
+
+**Found by** a tester (a model) who wrote none of the code. It was known before release 0.6.0, and its warning had been dropped from the manual.
+A limited key's program divided by the number of its untagged inverters. When a crew tagged the last of them, the `put` was refused, and the inverter ran on.
+
+**Cause.** All programs are compiled together, and a fault in any static rule refuses the change.
+
+## Options
+
+| | why not, or why |
+| --- | --- |
+| Refuse at its deploy a program that *could* fault on another's fact | Nearly any arithmetic could, and programs in force do. |
+| Remove the faulty program | That loosens every device that it was holding. |
+| Let it go on with the rows that it last accepted | It would ignore every later tag too, while `put` said "Saved". It also needs a second copy of the facts, which every tool must know of. |
+| Keep a table of its last fail-safes | The same for later tags, and a new stored form. |
+| **Halt it: run it with faults ignored, and never above its fail-safes** | Chosen. Tags, schedules and trips still bound it, whether old or new. |
+
+**Fix.** If a change of facts is refused with a place in a named program's text, and a program that still runs reads that fact, the job tries it again with the first one halted. If that compiles, the leader saves the halt as a deploy of its own, and judges the request again.
+A halted text is the same text with one comment at its end, so the inspector, the historian and a backup need nothing new. `halting.rs` in the language gives that its meaning:
+
+- A static binding that faults gives no row.
+- Under a `take`, each fail-safe rule is an ordinary rule too. A missing row can then loosen nothing beyond the fail-safe, and the other rules go on tightening.
+- Other outputs get no value, and states no command.
+
+After each change, when no request waits, the leader tries the plain text again. A rollback and `--based-on` pass over both kinds of deploy.
+
+**What is left.** `main` is never halted, since a mistyped fact would then fail the whole grid safe where it is now refused. A fail-safe whose own binding faults is lost, and not kept at its last value. A sum that overflows, or a view that outgrows its limit, still refuses the change.
+
+**Cost.** The put that halts a program takes four compiles in place of one. While it is halted, each change costs one more, which fails. A slip in a shared fact can now fail a named program's devices safe, with a warning, where it was refused.
+
+**Tests.** The story `a_limited_keys_fault_has_a_crews_tag_refused`; `a_program_that_faults_on_anothers_fact_is_halted_until_it_can_run_again`; `a_fact_that_only_the_faulty_program_reads_is_refused`.
