@@ -6,6 +6,8 @@
 
 **Cause.** `recovery` in `crates/control/keeper/src/job/restoring.rs` takes the backup's age from two boards' calendars, the leader's then and the leader's now. `clock.rs` compares a calendar only with itself, and a save of a schedule takes the operator's as a witness.
 
-**Fix.** Open.
+**Fix.** `poletop backup` writes the operator's time into the file too, and lifetimes age from the later of the two.
+
+**What is left.** A backup of an earlier release has only the leader's time. New keepers whose calendar is *ahead* still end lifetimes early.
 
 **Test.** The story `a_restore_ends_a_days_tag_if_the_keepers_calendars_differ`.

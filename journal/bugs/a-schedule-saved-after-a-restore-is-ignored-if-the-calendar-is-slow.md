@@ -6,6 +6,8 @@
 
 **Cause.** A save is numbered by the leader's calendar, in `judge_schedule` of `crates/control/keeper/src/desk/schedules/saving.rs` and `Schedules::after`. It is not raised above `save_seen`, the number that the controllers have told of, so they keep the lost save until the calendar passes it.
 
-**Fix.** Open.
+**Fix.** A save's number is raised above the highest that any controller has told of. That is held below the year 3000, so that a stolen controller cannot use the numbers up.
+
+**Cost.** None.
 
 **Test.** The story `a_schedule_saved_after_a_restore_is_ignored_if_the_calendar_is_slow`.

@@ -26,6 +26,9 @@ pub struct Backup {
     pub revision: u64,
     /// When it was taken, by the leader's calendar.
     pub unix_s: u64,
+    /// The same by the operator's, if the command that wrote it has said.
+    #[serde(default)]
+    pub operators_unix_s: u64,
     /// The records before this revision are not in the ledger.
     pub archived_before: u64,
     /// Those of them that it has, oldest first.
@@ -60,6 +63,7 @@ impl BackupDraft {
             cluster,
             revision: ledger.revision.0,
             unix_s: mark.wall.as_secs(),
+            operators_unix_s: 0,
             archived_before: ledger.history_begins().0,
             archive: Vec::new(),
             ledger: miniz_oxide::deflate::compress_to_vec(&disk::record_of(&ledger, 0, Some(mark)), COMPRESSION_LEVEL),

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use poletop_controller::Instant;
+use poletop_plan::schedule::EARLIEST_CALENDAR_S;
 use serde::{Deserialize, Serialize};
 
 /// A calendar that has gained or lost more than this since the last mark has been stepped.
@@ -39,6 +40,10 @@ pub struct Clock {
     read_at: Instant,
     /// What it was last set to.
     last_set: Duration,
+    /// That of the leader whose word it last took.
+    term: u64,
+    /// A calendar that had gone back at the start was not set. This is the least that a sound one would read, until it catches up.
+    least_wall: Option<Duration>,
     /// The last mark to go to the disk.
     written: Option<Mark>,
 }
@@ -46,20 +51,23 @@ pub struct Clock {
 impl Clock {
     pub fn new(now: Instant, wall: Duration, mark: Option<Mark>) -> Clock {
         let floor = mark.map_or(Duration::ZERO, |mark| mark.time);
-        let off = mark.map_or(Duration::ZERO, |mark| wall.saturating_sub(mark.wall));
+        let then = mark.map(|mark| mark.wall).filter(|it| it.as_secs() >= EARLIEST_CALENDAR_S as u64);
+        let (off, least_wall) = (wall.saturating_sub(then.unwrap_or(wall)), then.filter(|&then| wall < then));
         let source = if mark.is_some() { Source::Calendar } else { Source::Unset };
-        Clock { time: floor.saturating_add(off), source, wall, floor, read_at: now, last_set: floor, written: mark }
+        let time = floor.saturating_add(off);
+        Clock { time, source, wall, floor, read_at: now, last_set: floor, term: 0, least_wall, written: mark }
     }
 
     pub fn advance(&mut self, now: Instant, wall: Duration) {
         self.time = self.time.saturating_add(now - self.read_at);
         self.floor = self.floor.saturating_add(now - self.read_at);
+        self.least_wall = self.least_wall.map(|it| it.saturating_add(now - self.read_at)).filter(|&it| wall < it);
         (self.read_at, self.wall) = (now, wall);
     }
 
     /// What the calendar added at the start stays a guess, which the others can still outvote after another restart.
     fn mark(&self) -> Option<Mark> {
-        let wall = self.wall.saturating_sub(self.time.saturating_sub(self.floor));
+        let wall = self.least_wall.unwrap_or(self.wall).saturating_sub(self.time.saturating_sub(self.floor));
         (self.source != Source::Unset).then_some(Mark { time: self.floor, wall })
     }
 
@@ -80,8 +88,10 @@ impl Clock {
     }
 
     /// The leader's time has grown stale on its way, so the highest that has lately been heard is the best.
-    pub fn follow(&mut self, time: Duration) {
-        if self.source != Source::Leader || time >= self.time.min(self.last_set.saturating_add(CARRIED_FOR)) {
+    /// A new leader's may be far earlier, if its clock has stood still, and the ends that it logs are by that.
+    pub fn follow(&mut self, term: u64, time: Duration) {
+        let is_new = std::mem::replace(&mut self.term, term) != term || self.source != Source::Leader;
+        if is_new || time >= self.time.min(self.last_set.saturating_add(CARRIED_FOR)) {
             self.set(time);
         }
     }
@@ -105,12 +115,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_follower_takes_a_new_leaders_time_though_that_is_earlier() {
+        let mut clock = Clock::new(Instant(0), Duration::ZERO, None);
+        clock.follow(1, Duration::from_secs(100));
+        clock.follow(2, Duration::from_secs(80));
+        assert_eq!(clock.time, Duration::from_secs(80));
+    }
+
+    #[test]
+    fn a_calendar_that_was_not_set_counts_no_time() {
+        let [today, hour] = [1_800_000_000, 3_600].map(Duration::from_secs);
+        for (first, unset, off) in
+            [(today, hour, hour), (today, today - 900 * hour, hour), (hour, hour, Duration::ZERO)]
+        {
+            let mut clock = Clock::new(Instant(0), unset, Some(Mark { time: Duration::ZERO, wall: first }));
+            assert_eq!(Clock::new(Instant(0), today + hour, clock.mark_to_write()).time, off);
+        }
+    }
+
+    #[test]
     fn a_follower_with_a_fast_crystal_does_not_run_away_from_its_leader_and_is_not_set_back_by_old_news() {
         let mut clock = Clock::new(Instant(0), Duration::ZERO, None);
         for time in (0..72_000).map(|tick| Duration::from_millis(100 * tick)) {
             clock.advance(Instant(0) + time + time / 5_000, Duration::ZERO);
-            clock.follow(time);
-            clock.follow(time / 2);
+            clock.follow(1, time);
+            clock.follow(1, time / 2);
             assert!((time..time + Duration::from_millis(1)).contains(&clock.time), "{:?} at {time:?}", clock.time);
         }
     }

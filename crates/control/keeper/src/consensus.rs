@@ -235,7 +235,7 @@ impl Keeper {
         (peer.speaks_as, peer.active_at) = (Some(sender), Some(self.now));
         if from_leader && self.raft.raft.leader_id == sender.0 {
             self.led_at = Some(self.now);
-            if self.outside.is_none() { self.clock.follow(time) } else { self.clock.set(time) }
+            if self.outside.is_none() { self.clock.follow(self.raft.raft.term, time) } else { self.clock.set(time) }
         }
     }
 

@@ -10,3 +10,6 @@ mod timetable;
 pub use bundle::{Booklet, Bundle, Edition, Entry, Mark, SealedBooklet, SealedBundle, SentBundle};
 pub use talk::{ScheduleTalk, Uptake};
 pub use timetable::{Columns, Row, Timetable};
+
+/// The start of 2025. A calendar that reads earlier has never been set.
+pub const EARLIEST_CALENDAR_S: i64 = 1_735_689_600;

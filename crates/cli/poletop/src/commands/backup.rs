@@ -33,7 +33,8 @@ impl Backup {
         let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
         let mut draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
 
-        let backup = self.cluster.client()?.backup()?;
+        let mut backup = self.cluster.client()?.backup()?;
+        backup.operators_unix_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         if path.try_exists().with_context(cannot_write)? {
             check_nothing_is_lost(&read(path)?, &backup).map_err(|why| {
                 anyhow!("{shown} is not replaced, since it {why}\nKeep that file, and back up under another name")

@@ -14,7 +14,6 @@ use poletop_plan::{Contact, NodeId, Revision};
 
 use super::{Job, Planner, Product, leaving, moving};
 use crate::backup::{Backup, BackupDraft};
-use crate::clock::Mark;
 use crate::ledger::{
     Content, Edit, Fact, Facts, GridModel, Past, Recovery, add_operator_revocations, joined, renumbering,
 };
@@ -54,27 +53,48 @@ fn with_addresses_of(keepers: &[Contact], model: &Arc<GridModel>) -> Result<Arc<
 impl Job {
     pub(super) fn restore(&mut self, request: &Request, planner: &mut Planner) -> Result<Product, Diagnostics> {
         let Change::Restore { name, text, leave, .. } = &request.change else { unreachable!("it is a restore") };
-        let (recovery, ended) = self.recovery(name, text, leave, &request.operator)?;
+        let (mut recovery, mut overdue) = self.recovery(name, text, leave, &request.operator)?;
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
-        let mut product = self.produce(&[Edit::Recover(Arc::new(recovery))], planner)?;
+        let (all, mut ended) = (recovery.base.facts.clone(), 0);
+        let mut without = |puts: &[Revision]| {
+            recovery.base.facts = all.without(puts);
+            let product = self.produce(&[Edit::Recover(Arc::new(recovery.clone()))], planner)?;
+            ended = all.totals.count - recovery.base.facts.totals.count;
+            Ok::<_, Diagnostics>(product)
+        };
+        let mut product = without(&Vec::from_iter(overdue.values().flatten().copied()));
+        // A row that the program cannot do without stays, as it does at keepers that run.
+        if product.is_err() && !overdue.is_empty() {
+            let mut gone = Vec::new();
+            product = Ok(without(&gone)?);
+            while let Some((_, puts)) = overdue.pop_first() {
+                if let Ok(fewer) = without(&[&gone[..], &puts].concat()) {
+                    product = Ok(fewer);
+                    gone.extend(puts);
+                }
+            }
+        }
+        let mut product = product?;
         if ended > 0 {
             product.warnings += &format!("warning: {} with a lifetime ended since the backup\n", counted(ended, "row"));
         }
         Ok(product)
     }
 
-    /// With how many of the backup's rows have ended.
+    /// With the backup's puts whose time is up, by fact.
     fn recovery(
         &self,
         name: &str,
         text: &str,
         leave: &Leave,
         operator: &str,
-    ) -> Result<(Recovery, usize), Diagnostics> {
+    ) -> Result<(Recovery, BTreeMap<String, Vec<Revision>>), Diagnostics> {
         let in_file = |why: String| Diagnostic::error(format!("{name} {why}"));
         let backup = Backup::parse(text).map_err(in_file)?;
         let BackupDraft(theirs, taken) = backup.open().map_err(in_file)?;
         let (own, age) = (&*self.content, Duration::from_secs(self.unix_s).saturating_sub(taken.wall));
+        // Boards with no time service are slow, and in doubt a lifetime lasts longer.
+        let aged = age.min(Duration::from_secs(self.unix_s.saturating_sub(backup.operators_unix_s)));
         let Some((deploy, model)) = theirs.content.in_force() else {
             return Err(in_file("has no program".into()).into());
         };
@@ -91,7 +111,7 @@ impl Job {
             let (own, backups) = (own.renumbered(&renumbering(&self.history, records)), &*theirs.content);
             base = if is_ahead { own.with_deploys_of(backups) } else { backups.with_deploys_of(&own) };
         }
-        base.facts = self.still_standing(&theirs.content.facts, taken, age);
+        base.facts = self.with_todays_ends(&theirs.content.facts, taken.time.saturating_add(aged));
         base.programs.shadows = theirs.content.programs.shadows.clone();
         base.add_what_lasts_of(own);
         base.add_what_lasts_of(&theirs.content);
@@ -114,7 +134,10 @@ impl Job {
         base.revoked_names().for_each(|name| _ = gateways.remove(&NodeId::of(name)));
 
         let past = records.map(|records| Past { records, custody: theirs.custody.clone(), is_ahead: !is_ahead });
-        let ended = theirs.content.facts.totals.count - base.facts.totals.count;
+        let mut overdue = BTreeMap::<_, Vec<_>>::new();
+        for (_, put) in base.facts.lifetimes().filter(|&(ends, _)| ends <= self.time) {
+            overdue.entry(put.relation.clone()).or_default().push(put.revision);
+        }
         let known_to = theirs.permit_number(theirs.tip.index);
         let by_lost_leaps = if past.is_some() { permits_leapt_between(theirs.revision, self.revision) } else { 0 };
         let recovery = Recovery {
@@ -126,21 +149,20 @@ impl Job {
             deploy,
             gateways,
             past,
-            overrides: theirs.overrides.restored(taken.time.saturating_add(age), self.time),
+            overrides: theirs.overrides.restored(taken.time.saturating_add(aged), self.time),
             schedules: theirs.schedules,
             operator_revocations: theirs.operator_revocations,
         };
-        Ok((recovery, ended))
+        Ok((recovery, overdue))
     }
 
     /// The keepers' clock may have begun again, so each lifetime is moved to today's.
-    fn still_standing(&self, facts: &Facts, taken: Mark, age: Duration) -> Facts {
+    fn with_todays_ends(&self, facts: &Facts, now_by_theirs: Duration) -> Facts {
         let moved = |fact: &Arc<Fact>| {
-            let Some(ends) = fact.ends else { return Some(fact.clone()) };
-            let left = ends.checked_sub(taken.time.saturating_add(age))?;
-            Some(Arc::new(Fact { ends: Some(self.time.saturating_add(left)), ..Fact::clone(fact) }))
+            let Some(left) = fact.ends.map(|ends| ends.saturating_sub(now_by_theirs)) else { return fact.clone() };
+            Arc::new(Fact { ends: Some(self.time.saturating_add(left)), ..Fact::clone(fact) })
         };
-        facts.all().into_iter().filter_map(moved).collect()
+        facts.all().into_iter().map(moved).collect()
     }
 
     /// Controllers accept no revision beyond the generation of their revocations, so it leaps only as far as that allows.

@@ -191,6 +191,13 @@ impl Facts {
         }
     }
 
+    /// These puts must have lifetimes.
+    pub fn without(&self, puts: &[Revision]) -> Facts {
+        let mut rest = self.clone();
+        rest.end(puts);
+        rest
+    }
+
     pub fn totals_of(&self, operator: &str) -> Totals {
         self.by_operator.get(operator).copied().unwrap_or_default()
     }

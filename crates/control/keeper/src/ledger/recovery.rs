@@ -17,7 +17,7 @@ use super::{Content, Custody, Edit, GridModel, Ledger, Overrides, Record, Schedu
 /// With the most that eras leap, this leaves a tenth of the permits' numbers.
 const GREATEST_OFFSET: u64 = 400_000_000;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Recovery {
     /// What it is saved as.
     pub revision: Revision,
@@ -40,7 +40,7 @@ pub struct Recovery {
 }
 
 /// What the backup knows of the time up to it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Past {
     /// From where the two histories part, with the keepers' own after the backup's.
     pub records: Vec<Record>,

@@ -6,12 +6,11 @@ use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use poletop_gateway::{Calendar, Instant};
+use poletop_plan::schedule::EARLIEST_CALENDAR_S;
 use serde::{Deserialize, Serialize};
 
 use super::Config;
 
-/// The start of 2025. A clock that reads earlier has never been set.
-const EARLIEST_S: i64 = 1_735_689_600;
 /// How long a clock is trusted to run on by itself. An ordinary crystal is then off by a minute at worst.
 const LONGEST_HOLDOVER_S: i64 = 14 * 86_400;
 /// A clock that has moved further than this against the time since boot has been set. A leap second is less.
@@ -85,7 +84,7 @@ impl WallClock {
             self.note_synchronised(present);
         }
         let has_run_on = self.last_good.is_some_and(|last| present.is_within(LONGEST_HOLDOVER_S, &last));
-        let is_trusted = time.as_second() >= EARLIEST_S && self.is_trusted.unwrap_or(has_run_on);
+        let is_trusted = time.as_second() >= EARLIEST_CALENDAR_S && self.is_trusted.unwrap_or(has_run_on);
         let offset_ms = i64::from(self.zone.to_offset(time).seconds()) * 1_000;
         is_trusted.then(|| Calendar { at, local_ms: time.as_millisecond() + offset_ms, unix_ms: time.as_millisecond() })
     }

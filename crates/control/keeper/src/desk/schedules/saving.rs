@@ -30,6 +30,9 @@ pub struct Logging {
     last_index: u64,
 }
 
+/// The year 3000. A stolen controller must not use the numbers of saves up.
+const LATEST_SAVE: u64 = 32_503_680_000_000;
+
 struct Accepted {
     edit: Vec<u8>,
     result: Arc<Schedules>,
@@ -53,12 +56,16 @@ impl Keeper {
         }
         let (content, revision, era) = (ahead.content.clone(), ahead.next_revision().0, self.ledger().founder);
         let basis = self.basis(ahead, self.newest_plan().cloned().unwrap_or_default());
-        let overrides = ahead.overrides.clone();
+        let (overrides, save_seen) = (ahead.overrides.clone(), self.desk.save_seen.min(LATEST_SAVE));
         let judge = move || {
             let (name, unix_ms) = (Arc::default(), wall.as_millis() as u64);
             let blank = ScheduleEdit { name, rows: None, is_beneath: false, ended_by: 0, revision, unix_ms, era };
             let basis = basis();
-            let (edit, mut warnings) = decide(change, blank, &content, &basis.schedules, memory)?;
+            let (mut edit, mut warnings) = decide(change, blank, &content, &basis.schedules, memory)?;
+            // The field takes only a save with a higher number than it has, whatever this calendar reads.
+            if !edit.is_beneath {
+                edit.unix_ms = edit.unix_ms.max(save_seen + 1);
+            }
             let next = Basis { schedules: Arc::new(basis.schedules.after(&edit)), ..basis.clone() };
             check_sizes(&basis, &next)?;
             warnings += &overrides.warnings_of(&content, [&basis.schedules, &next.schedules], wall.as_secs() as i64);
