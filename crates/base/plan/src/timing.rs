@@ -29,6 +29,8 @@ impl Timing {
     pub const USUAL: Timing = Timing { lease_ms: 2_000, pace_ms: 200, is_watched: false };
     /// The leases that a program may declare.
     pub const LEASES: RangeInclusive<Duration> = Timing::USUAL.promised_age()..=Duration::from_secs(3_600);
+    /// The greatest `fresh` of an input.
+    pub const LONGEST_FRESH: Duration = Duration::from_secs(86_400);
 
     /// The paces that go with this lease. Renewals move a setpoint too, so a slower one could not be kept.
     pub fn paces(lease: Duration) -> RangeInclusive<Duration> {

@@ -31,7 +31,7 @@ pub fn command(kind: &OutputKind, candidates: &Cell) -> Command {
     let decided = match (kind, candidates.count) {
         _ if candidates.marked => None,
         (OutputKind::Hold { .. } | OutputKind::State(_), 0) => Some(Command::Hold),
-        (OutputKind::State(_), _) => state_command(candidates),
+        (OutputKind::State(_), _) => winner(kind, candidates).and_then(state_command),
         (OutputKind::Hold(Repeats::ByNumber), 1) => {
             let [value, number] = [0, 1].map(|at| Number::try_from(candidates.words[at]).ok());
             value.zip(number).map(|(value, number)| Command::Numbered(value, number))
@@ -42,12 +42,16 @@ pub fn command(kind: &OutputKind, candidates: &Cell) -> Command {
     decided.unwrap_or(Command::Failsafe)
 }
 
-/// A `next` beats any `rate`. There is no command if the kind that wins has different candidates.
-fn state_command(candidates: &Cell) -> Option<Command> {
-    let is_next = |row: &[Word]| row.last() != Some(&0);
+/// The candidate that gives the command. For a state, a `next` beats any `rate`. There is none if those that win differ.
+pub fn winner<'a>(kind: &OutputKind, candidates: &'a Cell) -> Option<&'a [Word]> {
+    let is_next = |row: &[Word]| matches!(kind, OutputKind::State(_)) && row.last() != Some(&0);
     let jumps = candidates.rows().any(is_next);
     let mut winners = candidates.rows().filter(|row| is_next(row) == jumps);
-    let (Some([values @ .., _]), None) = (winners.next(), winners.next()) else { return None };
+    winners.next().filter(|_| winners.next().is_none())
+}
+
+fn state_command(winner: &[Word]) -> Option<Command> {
+    let (&is_next, values) = winner.split_last()?;
     let values = values.iter().map(|&word| Number::try_from(word).ok()).collect::<Option<_>>()?;
-    Some(if jumps { Command::Next(values) } else { Command::Rate(values) })
+    Some(if is_next != 0 { Command::Next(values) } else { Command::Rate(values) })
 }

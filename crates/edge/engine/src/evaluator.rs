@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, Mode, OutputKind, Rows};
+use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, Mode, Output, OutputKind, Rows};
 use smallvec::SmallVec;
 
 use crate::bands::{self, Allowances, Bands};
-use crate::command::{command, reading_cell};
+use crate::command::{command, reading_cell, winner};
 use crate::derive::{Cells, Scratch, derive, further_rows};
 use crate::fuel::Fuel;
+use crate::grounds::{Grounds, ON_NO_SLOW_SAMPLE, Taken};
 use crate::limits::are_within_limits;
 use crate::pass::Pass;
 use crate::{Malformed, frame};
@@ -173,6 +174,26 @@ impl Evaluator {
         }
         scratch.skips_faults = skipped_faults;
         Some(tightest).filter(|&it| it != failsafe)
+    }
+
+    /// By cell: when the earliest slow sample that it rests on was taken, given that of these cells which come in. It is for the
+    /// pass up alone, unless there are `outputs` to go by. A controller has none of those, and gives an empty list.
+    pub fn grounds(&mut self, given: &[(CellId, Taken)], outputs: Option<&[Output]>) -> Vec<Taken> {
+        self.run_steps(if outputs.is_some() { self.is_stale.len() } else { self.circuit.up.len() });
+        let Evaluator { circuit, cells, up_cells, scratch, work, .. } = self;
+        let mut taken = vec![ON_NO_SLOW_SAMPLE; cells.len()];
+        given.iter().for_each(|&(cell, at)| taken[cell as usize] = at);
+        let cells = if outputs.is_some() { cells } else { &cells[..*up_cells] };
+        *work += cells.len() as u64;
+        let mut grounds = Grounds { circuit, cells, up_cells: *up_cells, scratch, taken };
+        grounds.follow();
+        for (&cell, output) in circuit.setpoints.iter().zip(outputs.unwrap_or_default()) {
+            let row = winner(&output.kind, &cells[cell as usize]).filter(|_| output.kind.failsafe().is_none());
+            if let Some(taken) = row.and_then(|row| grounds.of_row(cell, row)) {
+                grounds.taken[cell as usize] = taken;
+            }
+        }
+        grounds.taken
     }
 
     /// Every cell, as the circuit numbers them. Those of declared views are listed in [`Circuit::views`].

@@ -111,7 +111,7 @@ impl Clearance {
         self.met >= question
     }
 
-    /// The same for the other gateways' rows in an answer whose oldest reading is `dated` then.
+    /// The same for the other gateways' rows in an answer that is as of the time that it is `dated`.
     pub fn has_their_rows(
         &mut self,
         (question, wait): (u64, &mut OthersRows),
@@ -160,7 +160,7 @@ impl Clearance {
             && (is_an_island
                 || self.has_met(wait.question, host, until)
                     && (!needs_their_rows
-                        || self.has_their_rows((wait.question, &mut wait.others), grant.dated(), (host, until), now)));
+                        || self.has_their_rows((wait.question, &mut wait.others), grant.answered, (host, until), now)));
         wait.is_cleared |= has_ended;
         has_ended
     }

@@ -52,7 +52,9 @@ impl Devices {
         let outputs = assignment.duties.iter().flat_map(|duty| duty.outputs.iter());
         self.outputs.follow_assignment(assignment, deadline, out.now);
         self.states.follow(assignment.revision, outputs, &assignment.drops, out);
-        self.wiring.follow(&assignment.duties, out.now);
+        for (device, left) in self.wiring.follow(&assignment.duties, &assignment.dropped, out.now) {
+            self.sensors.forget_samples(&device, left);
+        }
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(&assignment.duties, out.now);
     }

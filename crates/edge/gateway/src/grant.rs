@@ -16,17 +16,12 @@ pub struct Grant<'a> {
     pub is_marked: bool,
     /// Whether it could depend on another gateway's schedule.
     pub shares_rows: bool,
-    /// No reading behind it is dated before this. A local output's lease also rests on a host's answer, which may be older.
-    pub oldest: Instant,
-    /// The same, of the time at which they were really measured, if the output could depend on one that is held.
-    pub measured: Instant,
+    /// See [`Dates::as_of`](poletop_protocol::Dates::as_of).
+    pub as_of: Instant,
+    /// The same, with the host's answer on which a local output's lease also rests. That may be older.
+    pub answered: Instant,
+    /// No sample that the command rests on was taken before this.
+    pub taken: Instant,
     pub expires: Instant,
     pub timing: Timing,
-}
-
-impl Grant<'_> {
-    /// When the oldest reading of that host's answer, or behind the command, was taken.
-    pub fn dated(&self) -> Instant {
-        self.expires - self.timing.lease()
-    }
 }

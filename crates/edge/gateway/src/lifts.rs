@@ -37,7 +37,7 @@ impl Lifted {
     /// Notes what is known of other gateways' rows, and has `host` asked if that is not enough.
     pub fn follow_others(&mut self, outputs: &mut Outputs, host: NodeId, now: Instant) -> bool {
         let sharing = self.bounded(outputs).filter(|port| port.shares_rows && now < port.basis.expires);
-        let Some(dated) = sharing.map(|port| port.basis.dated()).min() else { return true };
+        let Some(dated) = sharing.map(|port| port.basis.answered).min() else { return true };
         let (question, wait) = self.others.get_or_insert_with(|| (outputs.clearance.question(), OthersRows::default()));
         outputs.clearance.has_their_rows((*question, wait), dated, (host, now + PATIENCE), now)
     }
@@ -48,7 +48,7 @@ impl Lifted {
         let fresh_from = if saves.doubts_its_permit { Instant::NEVER } else { self.fresh_from };
         self.bounded(outputs).any(|port| {
             let may_rest_on_old_rows =
-                port.obeyed.is_some() && now < port.basis.expires && port.basis.dated() < fresh_from;
+                port.obeyed.is_some() && now < port.basis.expires && port.basis.answered < fresh_from;
             may_rest_on_old_rows
                 || port.may_obey_a_plan_before(self.revision.max(saves.rows_follow))
                 || port.may_obey_a_plan_after(saves.whole_up_to)

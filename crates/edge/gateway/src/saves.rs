@@ -55,8 +55,8 @@ impl Saves {
     }
 
     /// From when its readings must be, if such an answer may rest on rows that never went with its plan.
-    pub fn rows_missed_by(&self, revision: Revision, oldest: Instant) -> Option<Instant> {
-        self.replaced_rows.filter(|&(last, at)| revision > last && oldest < at).map(|(_, at)| at)
+    pub fn rows_missed_by(&self, revision: Revision, as_of: Instant) -> Option<Instant> {
+        self.replaced_rows.filter(|&(last, at)| revision > last && as_of < at).map(|(_, at)| at)
     }
 
     pub fn is_early(&self, revision: Revision) -> bool {

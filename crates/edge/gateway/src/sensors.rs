@@ -14,7 +14,7 @@ use poletop_plan::{DeviceName, Duty, Input, Ranges, Snug, Timing};
 use poletop_protocol::history::{Cause, InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
-use poletop_protocol::timing::{READING_LIFE, SLOW_READING_LIFE, reading_life};
+use poletop_protocol::timing::{DATING_ERROR, QUICK, READING_LIFE, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
@@ -27,6 +27,9 @@ use crate::withheld::Limit;
 const MOST_SENSORS: usize = 1_024;
 /// A sensor is too slow if two of its readings have run out within this long, or within three times the age that they reach.
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(30);
+/// A sensor is known to be quick once it has been so for this long, which no burst of a slow meter's reports is. A few gaps soon after do not undo that.
+const QUICK_RUN: Duration = Duration::from_millis(700);
+const QUICKNESS_MEMORY: Duration = Duration::from_secs(3);
 
 /// One input of one device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -99,6 +102,8 @@ struct Sensor {
     life: Duration,
     /// When its first sample came, or the last that was slow to.
     last_slow: Instant,
+    /// When it last ended a [`QUICK_RUN`].
+    last_quick: Instant,
     shelf_lives: ShelfLives,
     /// What those are while no duty reads it.
     if_unread: ShelfLives,
@@ -240,6 +245,7 @@ impl Sensors {
                     period: Duration::ZERO,
                     life: READING_LIFE,
                     last_slow: Instant::LONG_AGO,
+                    last_quick: Instant::LONG_AGO,
                     shelf_lives: self.shelf_lives.get(&(device.clone(), input.clone())).copied().unwrap_or_default(),
                     if_unread: ShelfLives::default(),
                     awaited_until: Instant::LONG_AGO,
@@ -303,6 +309,8 @@ impl Sensors {
         }
         if is_first || sensor.life != READING_LIFE {
             sensor.last_slow = arrived;
+        } else if arrived - sensor.last_slow >= QUICK_RUN {
+            sensor.last_quick = arrived;
         }
         sensor.recent.note(
             arrived,
@@ -327,6 +335,32 @@ impl Sensors {
             wanted.push(values[columns.iter().position(|column| column == name)?]);
         }
         Some((*taken, wanted))
+    }
+
+    /// If its sample is a slow one: the latest time at which that is known to have been its newest. A quick sensor's next is on its way.
+    ///
+    /// The gateway that read the device until just now, if it `has_just_come`, may have had a later sample. One that is polled
+    /// will soon give this gateway a later still, and a report that is sent to both is only a moment behind.
+    pub fn slow_as_of(&self, id: SensorId, life: ShelfLife, has_just_come: bool, now: Instant) -> Option<Instant> {
+        let sensor = &self.sensors[id.0];
+        let stands = now - sensor.sampled > QUICK && sensor.end_of(life) - sensor.sampled > READING_LIFE;
+        let is_polled = !sensor.period.is_zero() && sensor.period <= SLOW_READING_LIFE;
+        let doubt = match has_just_come {
+            true if is_polled => SLOW_READING_LIFE,
+            true => DATING_ERROR,
+            false => Duration::ZERO,
+        };
+        (stands || sensor.life != READING_LIFE).then(|| sensor.sampled.max(now - doubt))
+    }
+
+    /// Another gateway may have had later samples of this device since it `left`.
+    pub fn forget_samples(&mut self, device: &DeviceName, left: Instant) {
+        for (_, id) in self.ids.iter().filter(|((its, _), _)| its == device) {
+            let sensor = &mut self.sensors[id.0];
+            if sensor.sample.take_if(|_| sensor.arrived <= left).is_some() {
+                (sensor.recent, self.edition) = (Recent::default(), self.edition + 1);
+            }
+        }
     }
 
     /// What [`read`](Sensors::read) has given over the last few seconds, newest first.
@@ -361,7 +395,7 @@ impl Sensors {
         let read = ids
             .map(|(id, life)| (&self.sensors[id.0], life))
             .filter(|(sensor, life)| sensor.within(*life, now).is_some());
-        let date = |(sensor, life): &(&Sensor, ShelfLife)| life.date(sensor.sampled, Instant::NEVER);
+        let date = |(sensor, life): &(&Sensor, ShelfLife)| life.dates(sensor.sampled, Instant::NEVER).oldest;
         let (oldest, life) = read.min_by_key(date).filter(|it| it.0.life == SLOW_READING_LIFE && date(it) <= now)?;
         Some((oldest.arrived + oldest.period).min(oldest.end_of(life)))
     }
@@ -443,7 +477,7 @@ impl Sensor {
     }
 
     fn end_of(&self, shelf_life: ShelfLife) -> Instant {
-        self.sampled + shelf_life.length((self.life == READING_LIFE).then(|| self.arrived - self.last_slow))
+        self.sampled + shelf_life.length(self.life, self.arrived - self.last_quick < QUICKNESS_MEMORY)
     }
 
     /// When no duty counts its sample any longer.

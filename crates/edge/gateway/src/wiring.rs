@@ -1,26 +1,46 @@
 //! Notices when the gateway begins to read a device. Under an older plan another gateway may still read that one, at other instants.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_plan::{DeviceName, Duty, Revision};
+use poletop_plan::{DeviceName, Dropped, Duty, Revision, Timing};
 
 use crate::Instant;
-use crate::rollout::OVERLAP;
+use crate::rollout::{OVERLAP, ROLLOUT};
 
 #[derive(Default)]
 pub struct Wiring {
-    read: BTreeSet<DeviceName>,
+    /// Each with the time since which it has been.
+    read: BTreeMap<DeviceName, Instant>,
+    /// When each device left the assignment altogether, while a sample from before then could still count.
+    left: BTreeMap<DeviceName, Instant>,
+    assigned: BTreeSet<DeviceName>,
     /// The last revision before a device came, and when that was.
     change: Option<(Revision, Instant)>,
 }
 
 impl Wiring {
-    pub fn follow(&mut self, duties: &[Duty], now: Instant) {
-        let gainers = duties.iter().filter(|duty| duty.inputs.iter().any(|input| !self.read.contains(&input.device)));
+    /// Gives each device that has come back, with when it left.
+    pub fn follow(&mut self, duties: &[Duty], dropped: &[Dropped], now: Instant) -> Vec<(DeviceName, Instant)> {
+        let gainers =
+            duties.iter().filter(|duty| duty.inputs.iter().any(|input| !self.read.contains_key(&input.device)));
         if let Some(Revision(revision)) = gainers.map(|duty| duty.revision).max() {
             self.change = Some((Revision(revision.saturating_sub(1)), now));
         }
-        self.read = duties.iter().flat_map(|duty| duty.inputs.iter()).map(|input| input.device.clone()).collect();
+        let read = duties.iter().flat_map(|duty| duty.inputs.iter()).map(|input| &input.device);
+        self.read = read.map(|it| (it.clone(), self.read.get(it).copied().unwrap_or(now))).collect();
+
+        let outputs = duties.iter().flat_map(|duty| duty.outputs.iter()).chain(dropped.iter().map(|it| &it.output));
+        let assigned = BTreeSet::from_iter(outputs.map(|it| &it.device).chain(self.read.keys()).cloned());
+        self.left.retain(|_, left| now - *left < Timing::LONGEST_FRESH);
+        self.left.extend(self.assigned.difference(&assigned).map(|it| (it.clone(), now)));
+        self.assigned = assigned;
+        self.left.extract_if(.., |device, _| self.assigned.contains(device)).collect()
+    }
+
+    /// Whether an output may still be on a plan under which another gateway reads it.
+    pub fn has_just_come(&self, device: &DeviceName, now: Instant) -> bool {
+        let is_recent = |since: Instant| now - since < 2 * ROLLOUT;
+        self.change.is_some_and(|(_, at)| is_recent(at)) && self.read.get(device).is_some_and(|&since| is_recent(since))
     }
 
     /// For [`Frame::rewired_after`](poletop_protocol::Frame::rewired_after).

@@ -8,10 +8,11 @@ use std::sync::Arc;
 use poletop_plan::{CellId, Lane, Revision};
 use poletop_protocol::order::Proof;
 use poletop_protocol::past::Since;
-use poletop_protocol::{Frame, Instant, Remote, Stir, Strays, Trace};
+use poletop_protocol::{Dates, Frame, Instant, Remote, Stir, Strays, Trace};
 use smallvec::{SmallVec, smallvec};
 
 use crate::below::Kind;
+use crate::grounds::Grounds;
 use crate::replay::{Pasts, restarted_at, watched_until};
 use crate::{Computation, Coverage, Node, Received, View};
 
@@ -39,8 +40,8 @@ pub struct Basis {
     /// That of each of its answers.
     pub id: u64,
     pub joined: Joined,
-    oldest: Instant,
-    held_ms: u32,
+    dates: Dates,
+    grounds: Grounds,
     /// The owner may add what it knows of a parent that gave no answer.
     pub coverage: Coverage,
     left_for: Revision,
@@ -93,7 +94,7 @@ impl Computation {
 
     fn answered_in(&self, answer: &Frame, lane: usize) -> Option<Arc<View>> {
         match *answer.answers.get(lane)? {
-            0 if self.rules.are_a_gateways() => Some(Arc::new(View::of_no_readings(&self.rules, answer.oldest))),
+            0 if self.rules.are_a_gateways() => Some(Arc::new(View::of_no_readings(&self.rules, answer.as_of()))),
             name => self.choices.named(name).cloned(),
         }
     }
@@ -132,10 +133,10 @@ impl Computation {
         self.down.strays.follow_places((|it| &it.strays.places, Vec::new()), rules, view_of, parent);
 
         let orphaned = if rules.depth > 0 && !rules.are_a_gateways() { Frame::ORPHANED } else { 0 };
-        let (mut oldest, mut news, mut coverage) = match above {
-            Some(frame) => (frame.oldest, frame.news, Coverage::of(frame)),
+        let (mut dates, mut news, mut coverage) = match above {
+            Some(frame) => (frame.dates(), frame.news, Coverage::of(frame)),
             None => (
-                now,
+                Dates::at(now),
                 0,
                 Coverage {
                     missing: orphaned,
@@ -160,12 +161,12 @@ impl Computation {
             let (missing, unreached) = (with_own(|it| it.missing), with_own(|it| it.unreached));
             coverage = Coverage { missing, unreached, ..coverage.and(own.coverage) };
             news = news.wrapping_add(own.news.wrapping_mul(if parent.is_some() { OWN_NEWS } else { 1 }));
-            (oldest, moves) = (oldest.min(own.oldest), moves.wrapping_add(own.moves));
+            (dates, moves) = (dates.and(own.dates), moves.wrapping_add(own.moves));
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
-        oldest = views_up().map(|view| view.oldest).fold(oldest, Instant::min);
+        dates = views_up().map(|view| view.dates).fold(dates, Dates::and);
         let proofs = self.proofs(own, above);
-        let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, oldest, now)).unwrap_or_default();
+        let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, dates.oldest, now)).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         let left_for =
             views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
@@ -174,13 +175,12 @@ impl Computation {
         let strayed_without =
             views.iter().map(|it| it.strayed_without()).fold(above.map_or(0, |it| it.strays.unreached), u32::max);
         let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
-        let held = views.iter().map(|it| (it.oldest, it.measured)).chain(above.map(|it| (it.oldest, it.measured())));
-        let measured = held.filter(|(dated, measured)| measured < dated).map(|it| it.1).fold(oldest, Instant::min);
+        let grounds = self.circuit.grounds(view_of, above, true);
         Basis {
             id,
             joined,
-            oldest,
-            held_ms: Frame::held(oldest - measured),
+            dates,
+            grounds,
             coverage,
             left_for,
             rewired_after,
@@ -236,17 +236,17 @@ impl Computation {
             edition: self.rules.edition,
             partial: self.down.partial.of_cells(cells.clone()),
             premature: self.down.premature.of_cells(cells.clone()),
-            strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells)),
-            watched: basis.watched.map(|until| Since::new(until, basis.oldest)),
-            restarted: basis.restarted.map(|at| Since::new(at, basis.oldest)),
+            strays: Strays::new(basis.strayed_without, self.down.strays.of_cells(cells.clone())),
+            watched: basis.watched.map(|until| Since::new(until, basis.dates.oldest)),
+            restarted: basis.restarted.map(|at| Since::new(at, basis.dates.oldest)),
             left_for: basis.left_for,
             rewired_after: basis.rewired_after,
             shares_rows: basis.shares_rows,
-            held_ms: basis.held_ms,
+            slow: basis.grounds.of_cells(basis.dates, cells),
             news: basis.news,
             moves: basis.moves,
             proofs: basis.proofs[..].into(),
-            ..basis.coverage.frame(basis.id, basis.oldest)
+            ..basis.coverage.frame(basis.id, basis.dates.oldest)
         }
     }
 

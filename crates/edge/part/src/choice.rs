@@ -48,17 +48,21 @@ impl Computation {
         };
         let cells = || sent.iter().map(|field| field.cell);
         let past = self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default();
+        let grounds = self.circuit.grounds(|_| view, None, false);
         let frame = Frame {
             edition: rules.edition,
             partial: self.up.partial.of_cells(cells()),
             premature: self.up.premature.of_cells(cells()),
             strays: Strays::new(view.strayed_without(), self.up.strays.of_cells(cells())),
-            watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
-            restarted: view.restarted_at().filter(|_| past != Past::Untimed).map(|at| Since::new(at, view.oldest)),
+            watched: view.watched_until().map(|until| Since::new(until, view.dates.oldest)),
+            restarted: view
+                .restarted_at()
+                .filter(|_| past != Past::Untimed)
+                .map(|at| Since::new(at, view.dates.oldest)),
             left_for: view.left_for(),
             rewired_after: view.rewired_after(),
             shares_rows: view.shares_rows(),
-            held_ms: Frame::held(view.oldest - view.measured),
+            slow: grounds.of_cells(view.dates, cells()),
             news: view.news,
             moves: view.moves,
             made,
@@ -67,7 +71,7 @@ impl Computation {
             stirs,
             rows: self.circuit.evaluator.rows_up(),
             past,
-            ..view.coverage.frame(id, view.oldest)
+            ..view.coverage.frame(id, view.dates.oldest)
         };
         self.offered = Some(Choice { name: id, view: view.clone() });
         Some(frame)
@@ -81,7 +85,7 @@ impl Computation {
 
     /// Lets answers that give this name be joined with this view, for as long as it could hold a lease.
     pub fn remember(&mut self, name: u64, view: Arc<View>, now: Instant) {
-        self.choices.add(name, view, |view| now - view.oldest < self.rules.timing.lease());
+        self.choices.add(name, view, |view| now - view.dates.oldest < self.rules.timing.lease());
     }
 
     /// The last choice has been sent, so it may be answered. The first time, this traces it and gives its id and its view.

@@ -12,7 +12,7 @@ use crate::replay::Replay;
 use crate::{Node, Rules, View};
 
 pub struct Circuit {
-    rules: Arc<Rules>,
+    pub rules: Arc<Rules>,
     pub evaluator: Evaluator,
     /// `None` if no timer depends on the part.
     pub replay: Option<Box<Replay>>,

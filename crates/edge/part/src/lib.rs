@@ -22,6 +22,7 @@ mod choices;
 mod circuit;
 mod coverage;
 mod devices;
+mod grounds;
 mod partial;
 mod replay;
 mod view;

@@ -78,7 +78,10 @@ impl Replay {
         let of_lane = |lane: usize| {
             let moment = |cut: &Cut| {
                 self.load(lane, view, Some(cut));
-                Moment { since: Since::new(cut.since, view.oldest), rows: self.evaluator.timed_rows_up(lane as Lane) }
+                Moment {
+                    since: Since::new(cut.since, view.dates.oldest),
+                    rows: self.evaluator.timed_rows_up(lane as Lane),
+                }
             };
             Moments(view.cuts(lane).iter().filter(|_| lanes >> lane & 1 == 1).map(moment).collect())
         };

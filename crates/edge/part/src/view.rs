@@ -9,7 +9,7 @@ use poletop_protocol::host::Lineup;
 use poletop_protocol::order::Proof;
 use poletop_protocol::past::{Cut, MOST_MOMENTS, Moment, Since, line_up};
 use poletop_protocol::timing::REMEMBERED;
-use poletop_protocol::{Frame, Instant, Remote};
+use poletop_protocol::{Dates, Frame, Instant, Remote};
 
 use crate::below::{Below, Kind};
 use crate::{Computation, Coverage, Received, Rules};
@@ -32,10 +32,10 @@ pub struct Sight {
 pub struct View {
     /// One for each child, and then one for each gateway.
     pub frames: Vec<Option<Received>>,
-    /// When the oldest reading behind them was taken. Absence is dated like a reading.
-    pub oldest: Instant,
-    /// The earliest [`Frame::measured`] of those readings.
-    pub(crate) measured: Instant,
+    /// Absence is dated like a reading.
+    pub dates: Dates,
+    /// Whether any of them says when a slow sample was [taken](Frame::taken).
+    pub(crate) has_slow_samples: bool,
     pub coverage: Coverage,
     /// Whether it lacks a frame that it was given, because no readings could have made that.
     pub(crate) has_refused: bool,
@@ -104,17 +104,17 @@ impl View {
             coverage = coverage.and(Coverage { missing, lacks, unreached, ..said });
         }
         let dated = frames.iter().zip(below).filter(|(_, it)| it.has_readings()).flat_map(|(heard, _)| heard);
-        let oldest = dated.clone().map(|heard| heard.frame.oldest).fold(now, Instant::min);
-        let measured = dated.map(|heard| heard.frame.measured()).fold(oldest, Instant::min);
+        let dates = dated.clone().map(|heard| heard.frame.dates()).fold(Dates::at(now), Dates::and);
+        let has_slow_samples = dated.clone().any(|heard| heard.frame.slow.fields() > 0);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);
         let moves = frames.iter().flatten().map(|heard| heard.frame.moves).fold(0, u16::wrapping_add);
-        View { frames, oldest, measured, coverage, has_refused, news, moves, depth, proof, departed, cuts }
+        View { frames, dates, has_slow_samples, coverage, has_refused, news, moves, depth, proof, departed, cuts }
     }
 
     /// For a twin to [adopt](Computation::adopt) it, with the lanes above this depth. `None` if a twin could not, since its
     /// pasts rest on frames that only this host remembers.
     pub fn lineup(&self, depth: Lane) -> Option<Lineup> {
-        let of_cut = |cut: &Cut| (Since::new(cut.since, self.oldest), cut.picks.clone());
+        let of_cut = |cut: &Cut| (Since::new(cut.since, self.dates.oldest), cut.picks.clone());
         let lanes = self.cuts.iter().take(depth.into()).map(|cuts| cuts.iter().map(of_cut).collect());
         self.departed.iter().all(Option::is_none).then(|| lanes.collect())
     }
@@ -236,7 +236,9 @@ impl Computation {
         let mut view = View::new(sight, self.view.as_deref(), &self.rules, now);
         for (cuts, theirs) in view.cuts.iter_mut().zip(lineup) {
             let whole = theirs.iter().take(MOST_MOMENTS).take_while(|(_, picks)| picks.len() == view.frames.len());
-            *cuts = whole.map(|(since, picks)| Cut { since: since.time(view.oldest), picks: picks.clone() }).collect();
+            *cuts = whole
+                .map(|(since, picks)| Cut { since: since.time(view.dates.oldest), picks: picks.clone() })
+                .collect();
         }
         self.remember(name, Arc::new(view), now);
     }

@@ -11,7 +11,7 @@ use crate::edge::Dated;
 use crate::order::{Proof, Stamps};
 use crate::past::{Past, Since};
 use crate::plans::{Edition, Revisions};
-use crate::{Instant, Places};
+use crate::{Instant, Places, SlowSamples};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,12 +26,11 @@ pub struct Frame {
     pub wanted: Revisions,
     /// The same readings under other [plans](crate::plans).
     pub others: Vec<Dated>,
-    /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
-    /// so this travels as an age, in the note.
+    /// Every reading behind it counts for a whole lease from this time. For a quick sensor that is when its sample was taken. That a
+    /// reading is missing is dated in the same way. Clocks differ, so this travels as an age, in the note.
     pub oldest: Instant,
-    /// A slow meter's sample is *held*: while its input's `fresh` allows, it is dated as if it had just been taken. No reading was
-    /// really [measured](Frame::measured) more than this long before `oldest`.
-    pub held_ms: u32,
+    /// Its other [`Dates`](crate::Dates).
+    pub slow: SlowSamples,
     /// How many gateways it should cover and does not. One that withholds an optional state's row counts too.
     pub missing: u32,
     /// A bit for each child whose branch they are in. Children that are 32 places apart share one.
@@ -106,7 +105,7 @@ impl Frame {
             wanted: Revisions::new(),
             others: Vec::new(),
             oldest,
-            held_ms: 0,
+            slow: SlowSamples::default(),
             missing: 0,
             lacks: 0,
             unreached: 0,
@@ -136,15 +135,6 @@ impl Frame {
         time.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
-    /// For [`Frame::held_ms`]. It is rounded up.
-    pub fn held(time: Duration) -> u32 {
-        time.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX)
-    }
-
-    pub fn measured(&self) -> Instant {
-        self.oldest - Duration::from_millis(self.held_ms.into())
-    }
-
     pub fn watched_until(&self) -> Option<Instant> {
         self.watched.map(|since| since.time(self.oldest))
     }
@@ -160,6 +150,7 @@ impl Frame {
             + self.partial.bytes()
             + self.premature.bytes()
             + self.strays.places.bytes()
+            + self.slow.fields()
             + self.stirs.len()
             + self.answers.len()
             + self.proofs.iter().map(|proof| 1 + proof.passed.len()).sum::<usize>()

@@ -8,6 +8,7 @@ use poletop_scenario::{Fault, Happening, PlantEvent, ProgramText};
 use crate::field::with_fault;
 use crate::outcome::Outcome;
 use crate::stage::{KILL, Stage, seconds};
+use crate::states::{cuts, swell, village};
 
 const GRID: &str = "
     table feeder(id; controller) at controller.
@@ -132,4 +133,73 @@ fn one_sample_makes_one_jump_and_one_command_and_holds_up_no_state_that_does_not
     let commands = outcome.record.plant.writes["step"]["f1i0"].iter().map(|write| write.at);
     assert_a_report_between(&outcome, &Vec::from_iter(commands));
     assert!(rises("quick").len() > 20, "{:?}", rises("quick"));
+}
+
+/// The voltage is quick, and each inverter reports its power every 25 s. That has the default `fresh`, unless `declared` gives one.
+fn beside_slow_power(declared: &str, rules: &str, length: f64) -> Stage {
+    let head = format!(
+        "lease 60 s. input power(inverter; kw: number) at inverter {declared}.
+        total(F, sum P) if power(I, P), inverter(I, B), bus(B, F, _).
+        high(I) if inverter(I, B), voltage(B, V), V > 1.2."
+    );
+    let mut stage = village(&(head + rules), length).attached(Attachment::Standard);
+    stage.0.meters.insert("power".into(), seconds(25.0));
+    stage
+}
+
+const ON_THE_TOTAL: &str = "limit(I, 5) if inverter(I, B), bus(B, F, _), total(F, P), P > -1.";
+
+fn assert_cut_within(stage: Stage, times: std::ops::Range<f64>) -> Outcome {
+    let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    let last = cuts(&outcome, "f1i1").last().copied();
+    assert!(last.is_some_and(|at| times.contains(&at)), "{:?}\n{}", cuts(&outcome, "f1i1"), stage.0.program.text);
+    outcome
+}
+
+/// The first swell trips it, and the next report resets it. The trip is by way of a view that slow meters can give too.
+#[test]
+fn a_trip_waits_for_no_slow_meter_that_only_other_rules_read() {
+    let rules = "state latch(inverter; on: 0..1 starts 0) at inverter kept.
+        trip(I) if hot(I).
+        trip(I) if inverter(I, B), bus(B, F, _), total(F, P), P > 9999.
+        next latch(I, 1) if trip(I).
+        next latch(I, 0) if inverter(I, _), not hot(I), power(I, P), P > -1.
+        limit(I, 5 - 5 * On) if latch(I, On).";
+    for declared in ["", "fresh 11 min"] {
+        let mut stage = beside_slow_power(declared, rules, 33.0);
+        swell(&mut stage, 2.0, 1.0);
+        swell(&mut stage, 30.0, 2.0);
+        let outcome = assert_cut_within(stage, 30.0..30.6);
+        assert_eq!(cuts(&outcome, "f1i1").len(), 2);
+    }
+}
+
+/// The first atom is its own gateway's, and the second the feeder's.
+#[test]
+fn a_timer_counts_through_slow_samples_and_makes_none_go_missing() {
+    for atom in ["high(I)", "hot(I)"] {
+        let mut stage = beside_slow_power("", &format!("{ON_THE_TOTAL} limit(I, 0) if {atom} for 8 s."), 20.0);
+        swell(&mut stage, 9.0, 20.0);
+        assert_cut_within(stage, 17.0..17.7).assert_no_failsafe();
+    }
+}
+
+#[test]
+fn no_restart_waits_for_slow_meters() {
+    let stage = || {
+        let mut stage = beside_slow_power("", &format!("{ON_THE_TOTAL} limit(I, 0) if hot(I)."), 12.0);
+        swell(&mut stage, 8.0, 4.0);
+        stage
+    };
+    assert_cut_within(with_fault(stage(), 4.0, KILL, 0.3), 8.0..8.5);
+    assert_cut_within(stage().fault(4.0, KILL, poletop_scenario::Who::All, 0.3), 8.0..8.5).assert_no_failsafe();
+}
+
+#[test]
+fn no_deploy_waits_for_slow_meters() {
+    let mut stage = beside_slow_power("", "limit(I, 5) if inverter(I, _). limit(I, 3) if hot(I).", 12.0);
+    let after = "all(sum P) if power(_, P). limit(I, 0) if inverter(I, _), all(P), P > -1.";
+    swell(&mut stage, 4.0, 20.0);
+    let stage = stage.deploy(6.0, beside_slow_power("", after, 0.0).0.program);
+    assert_cut_within(stage, 6.0..8.5).assert_no_failsafe();
 }

@@ -9,7 +9,7 @@ use crate::diagnostic::words::length_of_time as written;
 use crate::syntax::tree::{Clause, Declaration, Length};
 use crate::{RelationId, Role, Span, Timing};
 
-const STALEST: Duration = Duration::from_secs(24 * 3_600);
+const STALEST: Duration = Timing::LONGEST_FRESH;
 
 /// A length of time, and where it is written.
 type Said = (Duration, Span);

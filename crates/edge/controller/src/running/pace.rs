@@ -25,16 +25,22 @@ const LONGEST_REST: Duration = Duration::from_millis(150);
 pub struct Pass {
     pub at: Instant,
     oldest: Instant,
+    as_of: Instant,
     missing: u32,
     stir: Stir,
 }
 
 impl Pass {
-    pub const NONE: Pass =
-        Pass { at: Instant::LONG_AGO, oldest: Instant::LONG_AGO, missing: 0, stir: Stir { news: 0, moves: 0 } };
+    pub const NONE: Pass = Pass {
+        at: Instant::LONG_AGO,
+        oldest: Instant::LONG_AGO,
+        as_of: Instant::LONG_AGO,
+        missing: 0,
+        stir: Stir { news: 0, moves: 0 },
+    };
 
     fn of(gist: Gist, stir: Stir, now: Instant) -> Pass {
-        Pass { at: now, oldest: gist.oldest, missing: gist.missing, stir }
+        Pass { at: now, oldest: gist.oldest, as_of: gist.as_of, missing: gist.missing, stir }
     }
 
     fn has_news_since(&self, last: &Pass) -> bool {
@@ -44,7 +50,7 @@ impl Pass {
     /// When an edge with this schedule could have a use for it, news aside. Readings from after `awaited` are asked for,
     /// and a note will go anyway at `next_note`.
     fn due_after(&self, last: &Pass, schedule: &Schedule, awaited: Instant, next_note: Instant) -> Instant {
-        let has_come = self.missing != last.missing || Awaiting::is_served_by(awaited, last.oldest, self.oldest);
+        let has_come = self.missing != last.missing || Awaiting::is_served_by(awaited, last.as_of, self.as_of);
         let fresher = schedule.worth_from(self.oldest - last.oldest).map(|age| last.oldest + age - schedule.trip * 2);
         let on_the_way = (self.oldest >= last.oldest + TICK / 4).then_some(next_note);
         let times =

@@ -22,7 +22,7 @@ impl Leaf {
         self.hastened = out.now;
         out.wake_by(out.now + RETRY);
         self.edge.await_readings(out.now, &out.links);
-        if out.now - self.edge.answer().map_or(from, |it| it.frame.oldest.max(from)) >= PATIENCE - RETRY {
+        if out.now - self.edge.answer().map_or(from, |it| it.frame.as_of().max(from)) >= PATIENCE - RETRY {
             self.edge.ask_all();
         }
     }

@@ -68,6 +68,11 @@ impl Charge {
         self.duty.outputs.iter().any(|output| output.atom().is_some())
     }
 
+    /// Whether it has a `hold` output, or a state that is no timer.
+    pub fn acts_on_reports(&self) -> bool {
+        self.duty.outputs.iter().any(|output| output.kind.failsafe().is_none() && output.atom().is_none())
+    }
+
     pub fn edition(&self) -> Edition {
         Edition::of(self.duty.plan, self.duty.revision)
     }

@@ -11,7 +11,7 @@ use poletop_protocol::message::encode;
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{REMEMBERED, REPEAT, TICK};
-use poletop_protocol::{Frame, Places, Reading, Remote, Stir, Strays};
+use poletop_protocol::{Dates, Frame, Places, Reading, Remote, SlowSamples, Stir, Strays};
 use smallvec::{SmallVec, smallvec};
 
 use super::Charge;
@@ -40,6 +40,10 @@ pub struct Reader {
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
     expires: Option<Instant>,
+    /// When it was made, if it has a slow sample.
+    slow_at: Option<Instant>,
+    /// Whether any of those was not in the frame before.
+    pub has_a_new_report: bool,
     drift: Drift,
 }
 
@@ -54,6 +58,8 @@ impl Reader {
             steps: VecDeque::new(),
             editions: (0, 0),
             expires: None,
+            slow_at: None,
+            has_a_new_report: false,
             drift: Drift::default(),
         }
     }
@@ -85,6 +91,13 @@ impl Reader {
     /// Whether the last frame is out of date.
     pub fn is_due(&self, devices: &Devices, now: Instant) -> bool {
         self.editions != editions(devices) || self.expires.is_none_or(|expires| expires <= now)
+    }
+
+    /// A frame as of a time after this is wanted. A slow meter's next sample need not be waited for.
+    pub fn read_again_after(&mut self, time: Instant) {
+        if self.slow_at.is_some_and(|made| made <= time) {
+            self.expires = self.expires.min(Some(time + Duration::from_millis(1)));
+        }
     }
 
     pub fn next_timer(&self) -> Instant {
@@ -133,9 +146,8 @@ impl Reader {
             .collect();
         let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
         let taken: Vec<Option<Reading>> = readings.into_iter().map(|reading| Some(reading?.0)).collect();
-        let times = || taken.iter().zip(&self.shelf_lives).filter_map(|(it, life)| Some((it.as_ref()?.taken, life)));
-        let oldest = times().map(|(taken, life)| life.date(taken, now)).fold(now, Instant::min);
-        let held = oldest - times().map(|(taken, _)| taken).fold(now, Instant::min);
+        let (dates, slow) = self.date(&taken, devices, now);
+        let oldest = dates.oldest;
 
         let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes_of(&charge.duty)]);
         if let Some(last) = &self.last {
@@ -165,8 +177,7 @@ impl Reader {
             made: devices.clock.stamp(charge.duty.timing.of_frames().lease(), now),
             watched: watched.map(|until| Since::new(until, oldest)),
             restarted: restarted.map(|at| Since::new(at, oldest)),
-            // Another gateway's clock may have counted half a percent more since then.
-            held_ms: Frame::held(held + held / 200),
+            slow,
             left_for: charge.left_for,
             rewired_after: devices.wiring.changed_after(now),
             shares_rows: charge.duty.inputs.iter().any(|it| it.is_scheduled && it.lane < charge.duty.depth),
@@ -182,6 +193,32 @@ impl Reader {
         self.expires = Some(lives.fold(now + TICK + REPEAT, Instant::min));
         (self.taken, self.editions) = (taken, editions(devices));
         self.last.insert(Arc::new(frame)).clone()
+    }
+
+    /// The times of a frame with these readings.
+    fn date(&mut self, readings: &[Option<Reading>], devices: &Devices, now: Instant) -> (Dates, SlowSamples) {
+        let (mut dates, mut slow) = (Dates::at(now), SmallVec::<[Instant; 8]>::new());
+        (self.slow_at, self.has_a_new_report) = (None, false);
+        for (at, reading) in readings.iter().enumerate() {
+            let Some((&Reading { taken, .. }, sensor)) =
+                reading.as_ref().filter(|it| it.own.is_none()).zip(self.sensors[at])
+            else {
+                continue;
+            };
+            let (life, has_just_come) =
+                (self.shelf_lives[at], devices.wiring.has_just_come(&self.inputs[at].device, now));
+            let as_of = devices.sensors.slow_as_of(sensor, life, has_just_come, now);
+            dates = dates.and(life.dates(taken, as_of.unwrap_or(taken)));
+            self.slow_at = self.slow_at.or(as_of.and(Some(now)));
+            self.has_a_new_report |=
+                as_of.is_some() && self.taken.get(at).and_then(|it| it.as_ref()).is_none_or(|it| it.taken < taken);
+            if as_of.is_some() && life != ShelfLife::default() {
+                slow.resize(at, Instant::NEVER);
+                // Another gateway's clock may have counted half a percent more since then.
+                slow.push(taken - (now - taken) / 200);
+            }
+        }
+        (dates, SlowSamples::new(dates, slow.into_iter()))
     }
 
     /// The last few seconds of each reading that a timer could depend on, for a frame with this `oldest`.

@@ -40,6 +40,9 @@ impl Leaf {
         }
         // The readings are judged by the newest bands, and may then need others.
         self.share_bands(out);
+        for running in self.plans.iter_mut().flat_map(|plan| &mut plan.running) {
+            running.reader.read_again_after(self.edge.awaited());
+        }
         let (readable, currency) = (self.readable(&wanted, devices, out), self.currency(is_behind, out));
         let is_due = |(plan, &is_readable): (&Plan, &bool)| {
             is_readable && !(plan.is_reading && plan.running.iter().all(|it| !it.reader.is_due(devices, now)))

@@ -120,10 +120,12 @@ impl Running {
         let frame = self.reader.read(charge, &self.bands, devices, out);
         // Readings that a local output is waiting for count like any that have moved.
         let is_awaited =
-            self.obedience.awaits_own.is_some_and(|after| (after..after + charge.lease()).contains(&frame.oldest));
+            self.obedience.awaits_own.is_some_and(|after| (after..after + charge.lease()).contains(&frame.as_of()));
         // A timer counts only what it is shown, and no beat would come in time.
         let is_awaited =
             is_awaited || charge.has_rare_answers() && out.now - self.served_at >= RETRY && charge.has_a_timer();
+        // A report may act though its value is the same as the last one's.
+        let is_awaited = is_awaited || self.reader.has_a_new_report && charge.acts_on_reports();
         let stirred = match last {
             Some(last) if last.stirs == frame.stirs && last.strays == frame.strays && !is_awaited => Stirred::Not,
             Some(last) if last.news == frame.news => Stirred::ByAMove,
@@ -246,13 +248,13 @@ impl Running {
                 lease: charge.lease(),
                 earliest_own: own_frames().min().unwrap_or(u64::MAX),
                 added: own_frames().max().filter(|_| cut == own),
-                oldest: commands.cut.oldest,
+                as_of: commands.cut.as_of(),
                 rewired_after: commands.cut.rewired_after,
             },
             is_local: parent.is_none(),
             host: answer.host,
             longest_hold_up: answer.rhythm.longest_hold_up(charge.duty.depth),
-            expires: commands.cut.oldest.min(frame.oldest) + charge.lease(),
+            expires: commands.cut.dates().and(frame.dates()).leased + charge.lease(),
         };
         let Outcome { obeyed, is_put_off, is_refused, is_held_back, .. } =
             self.obedience.offer(charge, commands, &origin, devices, out);

@@ -24,7 +24,7 @@ impl Shortfall {
         if answer.missing > self.missing {
             (self.missing, self.lost_one) = (answer.missing, now);
             self.first.fill(None);
-        } else if answer.oldest > self.lost_one {
+        } else if answer.as_of() > self.lost_one {
             self.missing = answer.missing;
         }
     }

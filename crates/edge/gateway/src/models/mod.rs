@@ -7,6 +7,7 @@ mod answers;
 mod manifests;
 mod permits;
 mod rows;
+mod samples;
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
@@ -68,8 +69,9 @@ fn offer(
         missing: 0,
         is_marked: false,
         shares_rows: false,
-        oldest,
-        measured: oldest,
+        as_of: oldest,
+        answered: oldest,
+        taken: oldest,
         timing: poletop_plan::Timing::USUAL,
         expires: oldest + poletop_plan::Timing::USUAL.lease(),
     };
@@ -88,7 +90,7 @@ fn offer(
             proofs: &[],
             earliest_own: 0,
             added: None,
-            oldest,
+            as_of: oldest,
             rewired_after,
         },
         rests_on_rows: false,

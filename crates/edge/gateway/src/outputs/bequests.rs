@@ -34,7 +34,7 @@ impl Gateway {
     /// It was `asked` to stop then. Has the leases renewed that it will leave running, and says whether any has yet to be.
     pub fn renew_what_it_will_leave(&mut self, asked: Instant) -> bool {
         let Gateway { devices, out, .. } = self;
-        let is_old = |port: &Port| port.may_be_left(out) && port.basis.dated() < asked - PATIENCE;
+        let is_old = |port: &Port| port.may_be_left(out) && port.basis.answered < asked - PATIENCE;
         let has_any = devices.outputs.ports().iter().any(is_old);
         devices.outputs.renewal_asked = has_any.then_some(asked);
         has_any

@@ -111,7 +111,7 @@ impl Outputs {
     }
 
     fn rests_on_replaced_rows(&self, port: &Port, offer: &Offer, now: Instant) -> Option<Wait> {
-        let replaced = self.saves.rows_missed_by(offer.grant.revision, offer.grant.oldest)?;
+        let replaced = self.saves.rows_missed_by(offer.grant.revision, offer.grant.as_of)?;
         let wait = Wait { needs_readings_after: Some(replaced), ..Wait::because(Reason::LacksRows) };
         (port.would_be_raised_by(offer, now) || port.would_have_a_looser_value(&offer.command, now)).then_some(wait)
     }
@@ -120,7 +120,7 @@ impl Outputs {
     fn is_from_before_a_handover(&self, port: &Port, grant: &Grant, standing: Standing) -> Option<Wait> {
         let is_entering = (port.is_leased() || port.is_hold()) && !standing.is_in_service();
         let wait = Wait { needs_readings_after: self.handed_over, ..Wait::because(Reason::JustHandedOver) };
-        (is_entering && Some(grant.oldest) < self.handed_over).then_some(wait)
+        (is_entering && Some(grant.as_of) < self.handed_over).then_some(wait)
     }
 }
 

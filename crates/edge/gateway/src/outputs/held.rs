@@ -175,7 +175,7 @@ impl Held {
         let succession = if is_unproved { Succession::Unclear } else { self.last.succeeded_by(given) };
         if !matches!(succession, Succession::Same) {
             self.await_younger_readings(grant)?;
-            if grant.measured <= self.acted {
+            if grant.taken <= self.acted {
                 return None;
             }
             (self.changed, self.acted) = (out.now, out.now);
@@ -229,7 +229,7 @@ impl Held {
     }
 
     fn await_younger_readings(&mut self, grant: &Grant) -> Option<()> {
-        self.awaited = (grant.oldest <= self.changed).then_some(self.changed);
+        self.awaited = (grant.as_of <= self.changed).then_some(self.changed);
         self.awaited.is_none().then_some(())
     }
 

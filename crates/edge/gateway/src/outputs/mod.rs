@@ -140,14 +140,9 @@ pub struct Basis {
     /// The same of the last that was [whole](crate::whole), or 0 if the output could depend on none of them.
     pub missing_when_whole: u32,
     pub expires: Instant,
+    /// As [`Grant::answered`].
+    pub answered: Instant,
     timing: Timing,
-}
-
-impl Basis {
-    /// As [`Grant::dated`], or earlier.
-    pub fn dated(&self) -> Instant {
-        self.expires - self.timing.lease()
-    }
 }
 
 impl Outputs {
@@ -319,6 +314,7 @@ impl Port {
             missing: 0,
             missing_when_whole: 0,
             expires: added + PATIENCE,
+            answered: added,
             timing: Timing::USUAL,
         };
         Port {

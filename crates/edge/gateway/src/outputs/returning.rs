@@ -119,7 +119,7 @@ impl Port {
         }
         let is_the_newest = self.newest_plan() == Some(grant.revision);
         let first_reading = self.returning.first_reading.map(|(it, _)| it).or(saves.earliest_first_reading);
-        let has_old_rows = (Some(grant.dated()) < first_reading).then_some(Reason::LacksRows);
+        let has_old_rows = (Some(grant.answered) < first_reading).then_some(Reason::LacksRows);
         let entry = saves.bars_entry(is_the_newest, now).or(has_old_rows).filter(|_| !standing.is_in_service);
         let raise = saves.bars_a_raise(grant.revision, is_the_newest).filter(|_| self.would_be_raised_by(offer, now));
         let is_too_early = saves.is_early(grant.revision) && self.would_be_loosened_by(offer, now);

@@ -139,6 +139,7 @@ impl Port {
             missing: grant.missing,
             missing_when_whole,
             expires: grant.expires,
+            answered: grant.answered,
             timing: grant.timing,
         };
         self.waiting_since = None;

@@ -15,10 +15,11 @@ use crate::Instant;
 /// What an answer says of the readings behind a command.
 #[derive(Clone, Copy)]
 pub struct Evidence<'a> {
-    /// When the oldest of them was taken, at the latest.
+    /// These two are as in their [`Dates`](poletop_protocol::Dates).
     pub oldest: Instant,
-    /// See [`Grant::measured`](crate::grant::Grant::measured).
-    pub measured: Instant,
+    pub as_of: Instant,
+    /// See [`Grant::taken`](crate::grant::Grant::taken).
+    pub taken: Instant,
     /// When the answer's lease ends.
     pub expires: Instant,
     pub timing: Timing,
@@ -49,7 +50,7 @@ impl Evidence<'_> {
     /// The latest that a spell can really have begun, which this answer dates from `since`. No reading was taken after now, so
     /// none is dated too early by more than the answer's age.
     pub(super) fn begun_by(&self, since: Instant, now: Instant) -> Instant {
-        now.min(since + (now - self.oldest))
+        now.min(since + (now - self.as_of))
     }
 }
 
@@ -93,21 +94,16 @@ impl State {
     }
 
     /// Whether the readings behind a command are young enough. Any are for a timer, unless it would jump.
-    pub(super) fn admits(&mut self, command: &Command, Evidence { oldest, measured, .. }: Evidence) -> bool {
+    pub(super) fn admits(&mut self, command: &Command, Evidence { as_of, taken, .. }: Evidence) -> bool {
         let would_move = match command {
             Command::Next(row) => !self.has_row(row),
             Command::Rate(_) => !self.is_timer(),
             _ => false,
         };
-        self.is_waiting = (would_move || self.is_waiting && !self.is_timer()) && oldest <= self.jumped;
-        let is_admitted = oldest > self.jumped || self.is_timer() && !would_move;
+        self.is_waiting = (would_move || self.is_waiting && !self.is_timer()) && as_of <= self.jumped;
+        let is_admitted = as_of > self.jumped || self.is_timer() && !would_move;
         // A meter that seldom reports has yet to show what the last jump did.
-        if is_admitted
-            && would_move
-            && matches!(command, Command::Next(_))
-            && measured < oldest
-            && measured <= self.acted
-        {
+        if is_admitted && would_move && matches!(command, Command::Next(_)) && !self.is_timer() && taken <= self.acted {
             self.rate = None;
             return false;
         }
@@ -126,7 +122,7 @@ impl State {
         match command {
             Command::Next(row) if jumps => self.jump(row, now),
             Command::Next(_) if self.is_timer() => {
-                (self.jumped, self.timer.held_until) = (self.jumped.max(evidence.oldest), None);
+                (self.jumped, self.timer.held_until) = (self.jumped.max(evidence.as_of), None);
             }
             Command::Next(row) => self.set(row),
             Command::Rate(_) if self.is_timer() => {}

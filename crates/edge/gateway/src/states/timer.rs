@@ -215,7 +215,7 @@ impl State {
     /// A timer starts again from the first moment that the answer shows, unless earlier answers have covered that. They
     /// have not covered what a gateway that they lacked now tells, nor what a new plan makes of the past.
     pub(super) fn lengthen_spell(&mut self, evidence: Evidence, now: Instant) {
-        let Evidence { oldest, held_since: Some(since), follows_a_dip, planned, restarted, missing, .. } = evidence
+        let Evidence { as_of, held_since: Some(since), follows_a_dip, planned, restarted, missing, .. } = evidence
         else {
             return;
         };
@@ -254,13 +254,13 @@ impl State {
         let dating_error = evidence.begun_by(since, now) - start.max(self.jumped);
         if start > self.jumped || self.timer.held_until.is_none() {
             self.timer.dating_error = dating_error;
-        } else if missing == 0 && self.timer.held_until <= Some(oldest) {
+        } else if missing == 0 && self.timer.held_until <= Some(as_of) {
             self.timer.dating_error = self.timer.dating_error.min(dating_error);
         }
         if start > self.jumped && !has_seen_a_dip && !self.timer.is_afresh {
             self.lose_sight();
         }
-        (self.jumped, self.timer.held_until) = (self.jumped.max(start), self.timer.held_until.max(Some(oldest)));
+        (self.jumped, self.timer.held_until) = (self.jumped.max(start), self.timer.held_until.max(Some(as_of)));
     }
 
     /// A timer has heard of a dip. A spell that lacked a gateway is not kept, since that one may tell of an earlier dip.
@@ -284,11 +284,11 @@ impl State {
 
     /// Goes on with the broken spell if the atom has held all along, once an answer is young enough to say. A gateway
     /// that has restarted has forgotten the readings that may have broken it.
-    fn mend_spell(&mut self, begun_by: Instant, Evidence { oldest, missing, planned, restarted, .. }: Evidence) {
-        let Some(broken) = self.timer.broken.take_if(|broken| oldest > broken.at) else { return };
+    fn mend_spell(&mut self, begun_by: Instant, Evidence { as_of, missing, planned, restarted, .. }: Evidence) {
+        let Some(broken) = self.timer.broken.take_if(|broken| as_of > broken.at) else { return };
         if missing == 0 && planned == broken.planned && restarted.max(Some(begun_by)) <= Some(broken.held_until) {
             (self.jumped, self.timer.held_until, self.timer.dating_error) =
-                (broken.jumped, Some(oldest), broken.dating_error);
+                (broken.jumped, Some(as_of), broken.dating_error);
             self.timer.blind = broken.blind;
         }
     }

@@ -373,7 +373,7 @@ impl Rig {
             wanted: [Revision(plan)].into_iter().collect(),
             others: Vec::new(),
             oldest: self.now,
-            held_ms: 0,
+            slow: Default::default(),
             missing,
             lacks,
             partial,

@@ -72,7 +72,7 @@ fn a_sample_ages_from_the_earliest_time_that_it_can_have_been_taken_and_has_held
 fn a_held_sample_is_dated_now_until_no_whole_lease_fits_and_its_frame_says_when_it_was_measured() {
     let inputs = vec![Input { held_for: ms(8_000), ..input("power", &["kw"]) }];
     let mut rig = Rig::new(Plan { inputs, ..Plan::new(1, []) });
-    let held_ms = |rig: &Rig| rig.hosts[0].readings.as_ref().unwrap().held_ms;
+    let held_ms = |rig: &Rig| rig.hosts[0].readings.as_ref().map(|it| (it.oldest - it.taken(0)).as_millis()).unwrap();
     sample(&mut rig, Duration::ZERO, 4.0);
     rig.wait(ms(2_000));
     assert!(is_read_for(&mut rig, ms(5_000)));

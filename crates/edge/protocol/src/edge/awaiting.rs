@@ -27,22 +27,22 @@ impl Awaiting {
     pub const NOTHING: Awaiting =
         Awaiting { ours: Instant::LONG_AGO, told: Instant::LONG_AGO, is_untold: false, theirs: Instant::LONG_AGO };
 
-    /// Asks for a frame whose readings were all taken after this. `held` is the oldest reading of the one that we have.
+    /// Asks for a frame that is [as of](crate::Dates::as_of) a time after this. The one that we have is as of `held`.
     pub fn ask(&mut self, after: Instant, held: Instant, hop: Duration) {
         if held < after && after > self.ours + JITTER {
             (self.ours, self.told, self.is_untold) = (after, after + JITTER + hop, true);
         }
     }
 
-    /// Whether a frame with this oldest reading should follow the `last`, when readings from after `awaited` are asked for.
+    /// Whether a frame as of this time should follow the `last`, when readings from after `awaited` are asked for.
     /// That is the latest time that anybody has asked for, and a slow link makes it later, so others may need less.
-    pub fn is_served_by(awaited: Instant, last: Instant, oldest: Instant) -> bool {
-        last < awaited && (awaited <= oldest || awaited <= oldest + 2 * TICK && oldest - last >= TICK / 2)
+    pub fn is_served_by(awaited: Instant, last: Instant, as_of: Instant) -> bool {
+        last < awaited && (awaited <= as_of || awaited <= as_of + 2 * TICK && as_of - last >= TICK / 2)
     }
 
-    /// Whether this is what the neighbour would send for our request, after a frame whose oldest reading was `held`.
+    /// Whether this is what the neighbour would send for our request, after a frame as of `held`.
     pub fn is_met_by(&self, held: Instant, new: &Heard) -> bool {
-        self.is_standing(new.came) && Awaiting::is_served_by(self.ours, held, new.frame.oldest)
+        self.is_standing(new.came) && Awaiting::is_served_by(self.ours, held, new.frame.as_of())
     }
 
     /// Whether no note has yet said what we are waiting for.
@@ -51,7 +51,7 @@ impl Awaiting {
     }
 
     /// Whether the neighbour is gathering such readings already, so that our request can go with the frame that we owe it.
-    /// `sent` is the oldest reading of our last.
+    /// Our last was as of `sent`.
     pub fn can_ride(&self, sent: Instant) -> bool {
         self.ours <= self.theirs && sent < self.theirs
     }

@@ -132,7 +132,7 @@ impl Heard {
     pub fn follows(&self, earlier: &Heard) -> bool {
         let meets = |old: &Proof| {
             let new = self.frame.proof_of(old.lane);
-            new.is_some_and(|new| Floor::of(old, earlier.came).doubts(new, self.frame.oldest).is_none())
+            new.is_some_and(|new| Floor::of(old, earlier.came).doubts(new, self.frame.as_of()).is_none())
         };
         !earlier.frame.proofs.is_empty() && earlier.frame.proofs.iter().all(meets)
     }

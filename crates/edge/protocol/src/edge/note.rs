@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Bands, Post, Span, Terms};
 use crate::Frame;
 use crate::link::Sender;
+use crate::timing::PATIENCE;
 
 /// An edge of a scope's tree, named by its lower end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -124,7 +125,11 @@ pub struct Dated {
 impl Dated {
     /// `None` if it is too old to be of use under that lease, or cannot be dated for that node.
     pub fn new(frame: &Arc<Frame>, lease: Duration, to: NodeId, post: &impl Post) -> Option<Dated> {
-        let (age, mut frame) = (post.age_for(to, frame.oldest).filter(|&age| age < lease)?, frame.clone());
+        let ((age, age_as_of), mut frame) = (Dated::ages(frame, lease, to, post)?, frame.clone());
+        (age < lease).then_some(())?;
+        if frame.as_of() > frame.oldest {
+            Arc::make_mut(&mut frame).slow.set_as_of_after(age.saturating_sub(age_as_of));
+        }
         // A clock may have stood still between the readings of one and those of another.
         if !frame.others.is_empty() {
             let others = frame.others.iter().filter_map(|inner| Dated::new(&inner.frame, lease, to, post)).collect();
@@ -133,10 +138,21 @@ impl Dated {
         Some(Dated { age_ms: age.as_micros().div_ceil(1_000) as u32, frame })
     }
 
+    /// Those of its `oldest` and its `as_of`, for that node. Nothing from before their session can be dated by that. Under a long lease
+    /// a slow meter's next sample may be minutes off, so its last is then dated by how old it was as of a time that can.
+    pub fn ages(frame: &Frame, lease: Duration, to: NodeId, post: &impl Post) -> Option<(Duration, Duration)> {
+        let (age, between) = (post.age_for(to, frame.oldest), frame.as_of() - frame.oldest);
+        let age_as_of = if between.is_zero() { age } else { post.age_for(to, frame.as_of()) };
+        let age = age.or(age_as_of.filter(|_| lease > PATIENCE).map(|it| it + between + between / 500))?;
+        Some((age, age_as_of.unwrap_or(age).min(age.saturating_sub(between))))
+    }
+
     /// Dates it on the receiver's clock. The sender's may run a little slow.
     pub fn arrive(self, sender: Sender) -> Arc<Frame> {
         let mut frame = self.frame;
-        let Frame { oldest, others, .. } = Arc::make_mut(&mut frame);
+        let between = (frame.as_of() - frame.oldest).min(Duration::from_millis(self.age_ms.into()));
+        let Frame { oldest, slow, others, .. } = Arc::make_mut(&mut frame);
+        slow.set_as_of_after(between + between / 1_000);
         *oldest = sender.sent - Duration::from_micros(u64::from(self.age_ms) * 1_001);
         *others = others.drain(..).map(|inner| Dated { age_ms: 0, frame: inner.arrive(sender) }).collect();
         frame

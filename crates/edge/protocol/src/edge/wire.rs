@@ -161,6 +161,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, bytes: &mut Bytes) {
     writer.field(&frame.lacks);
     writer.field(&frame.descent_ms);
     writer.field(&frame.past);
+    writer.field(&frame.slow);
     writer.field(&frame.partial);
     writer.option(frame.watched.as_ref());
     writer.option(frame.restarted.as_ref());
@@ -170,7 +171,6 @@ fn write_frame(Dated { age_ms, frame }: &Dated, bytes: &mut Bytes) {
     writer.field(&(frame.left_for, frame.rewired_after));
     writer.flag(frame.shares_rows);
     writer.field(&frame.strays);
-    writer.field(&frame.held_ms);
     writer.option(frame.shares.as_ref());
     writer.option(Some(&frame.wanted).filter(|wanted| wanted[..] != usually_wanted(frame.edition)[..]));
     writer.field(&frame.others);
@@ -198,6 +198,7 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
         lacks: reader.field()?,
         descent_ms: reader.field()?,
         past: reader.field()?,
+        slow: reader.field()?,
         partial: reader.field()?,
         watched: reader.option()?,
         restarted: reader.option()?,
@@ -209,7 +210,6 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
     (frame.left_for, frame.rewired_after) = reader.field()?;
     frame.shares_rows = reader.flag();
     frame.strays = reader.field()?;
-    frame.held_ms = reader.field()?;
     frame.shares = reader.option()?;
     frame.wanted = reader.option()?.unwrap_or_else(|| usually_wanted(frame.edition));
     let others: Vec<Vec<u8>> = reader.field()?;
@@ -366,7 +366,10 @@ mod tests {
             wanted: [29, 30].map(poletop_plan::Revision).into(),
             others: note.frame.iter().cloned().collect(),
             oldest: Instant::LONG_AGO,
-            held_ms: 29,
+            slow: crate::SlowSamples::new(
+                crate::Dates { oldest: Instant(0), leased: Instant(-32_000), as_of: Instant(33_000) },
+                [Instant::NEVER, Instant(-1_000)].into_iter(),
+            ),
             missing: 3,
             lacks: 13,
             unreached: 4,

@@ -110,7 +110,7 @@ impl Host {
         self.awaited
     }
 
-    /// Asks every child that counts on it for readings that were all taken after this. It looks at each only if that is a new time.
+    /// Asks every child that counts on it for a frame that is as of a time after this. It looks at each only if that is a new time.
     pub fn await_readings(&mut self, after: Instant, now: Instant) {
         if after <= self.awaits || now - after >= PATIENCE {
             return;
@@ -184,7 +184,7 @@ impl Host {
                 }
             } else if service
                 .answer
-                .is_some_and(|it| self.awaited <= it.oldest && self.callers[at].needs_younger_readings(it, post))
+                .is_some_and(|it| self.awaited <= it.as_of() && self.callers[at].needs_younger_readings(it, post))
             {
                 self.awaited = now;
             }

@@ -362,9 +362,9 @@ impl Caller {
         }
     }
 
-    /// Asks for a frame whose readings were all taken after this. It is called only if that is then overdue.
+    /// Asks for a frame that is as of a time after this. It is called only if that is then overdue.
     pub fn await_readings(&mut self, after: Instant, held: &Frame) {
-        self.awaiting.ask(after, held.oldest, self.hop);
+        self.awaiting.ask(after, held.as_of(), self.hop);
         if self.awaiting.is_untold() {
             self.owe(self.moves.ready_at());
         }
@@ -395,12 +395,12 @@ impl Caller {
             }
             Timer::Awaited => {
                 let after = self.awaiting.theirs();
-                let has_come = Awaiting::is_served_by(after, self.sent.as_ref()?.oldest, answer?.oldest);
+                let has_come = Awaiting::is_served_by(after, self.sent.as_ref()?.as_of(), answer?.as_of());
                 (has_come.then_some(self.sent_at + TICK / 4)?, listens_until)
             }
             Timer::Reminder => {
                 let held = service.held.filter(|held| held.host == self.node)?;
-                ((self.awaiting.ours(held.frame.oldest, now)? + TICK).max(affordable()), self.chosen_until)
+                ((self.awaiting.ours(held.frame.as_of(), now)? + TICK).max(affordable()), self.chosen_until)
             }
             // Its frame is only late, and would be later for each host's call and each reply.
             Timer::Call if self.is_queued && self.schedule.is_overloaded() => return None,
@@ -450,7 +450,7 @@ impl Caller {
 
     /// Whether it is waiting for an answer that cannot be dated for it, being from before their session began.
     pub fn needs_younger_readings(&self, answer: &Frame, post: &impl Post) -> bool {
-        self.has_chosen_us(post.now()) && post.age_for(self.node, answer.oldest).is_none()
+        self.has_chosen_us(post.now()) && Dated::ages(answer, self.schedule.lease, self.node, post).is_none()
     }
 
     /// Whether the answer has moved, and the child would not miss it, since it is waiting for no echo.
@@ -534,7 +534,7 @@ impl Caller {
         note.receipt = self.telling.receipt_wanted().filter(|_| has_frame);
         self.banding.write(&mut note);
         note.bands.take_if(|_| !self.takes_our_bands(now));
-        self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.oldest), now);
+        self.awaiting.write(&mut note, service.held.map_or(Instant::LONG_AGO, |held| held.frame.as_of()), now);
         post.post_copies(
             self.node,
             note,

@@ -13,8 +13,9 @@ use crate::{Frame, Instant, Stir};
 /// What can be told of a table without computing anything from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Gist {
-    /// When its oldest reading was taken.
+    /// As in its frames' [`Dates`](crate::Dates).
     pub oldest: Instant,
+    pub as_of: Instant,
     /// How many gateways it lacks.
     pub missing: u32,
     /// What has happened to the readings that go on to the parent, and to those that stop here.
@@ -27,6 +28,7 @@ pub struct Table {
     rows: Vec<Row>,
     /// Of each frame that has not been given up, and [has readings](Table::has_readings).
     oldest: Earliest,
+    as_of: Earliest,
     /// The lane of the readings that stop here.
     lane: Lane,
     missing: u32,
@@ -107,9 +109,21 @@ impl Table {
         let rows = Vec::from_iter(gateways.map(row));
         let missing = rows.iter().map(Row::missing).fold(0, u32::wrapping_add);
         let (above, here) = (Stir::default(), Stir::default());
-        let [oldest, reviews, unproved] = [rows.len(); 3].map(Earliest::new);
-        let mut table =
-            Table { oldest, reviews, awaited: 0, rows, lane, missing, above, here, route, unproved, changed: now };
+        let [oldest, as_of, reviews, unproved] = [rows.len(); 4].map(Earliest::new);
+        let mut table = Table {
+            oldest,
+            as_of,
+            reviews,
+            awaited: 0,
+            rows,
+            lane,
+            missing,
+            above,
+            here,
+            route,
+            unproved,
+            changed: now,
+        };
         table.wait_if_empty(now);
         table
     }
@@ -194,7 +208,8 @@ impl Table {
 
     /// Absence is dated like a reading.
     pub fn gist(&self, now: Instant) -> Gist {
-        Gist { oldest: self.oldest.time().min(now), missing: self.missing, above: self.above, here: self.here }
+        let [oldest, as_of] = [&self.oldest, &self.as_of].map(|it| it.time().min(now));
+        Gist { oldest, as_of, missing: self.missing, above: self.above, here: self.here }
     }
 
     /// Drops the child's frame, which is too old to use. The child is then awaited.
@@ -238,7 +253,7 @@ impl Table {
             // Where no value has changed for so long, dates alone will prove the next change.
             let is_still = now - self.changed >= PATIENCE && new.heard.frame.rows == held.frame.rows;
             let may_wait = !new.heard.is_from_same_start(held) && !self.route.is_behind(place) && !is_still;
-            if may_wait && !self.route.admits(place, &new.heard.proof(), new.heard.frame.oldest) {
+            if may_wait && !self.route.admits(place, &new.heard.proof(), new.heard.frame.as_of()) {
                 let favour = new.favour;
                 row.unproved.put_off(new, favour, held, rhythm);
                 self.unproved.set(place, row.unproved.due());
@@ -279,7 +294,7 @@ impl Table {
         }
         self.stop_waiting(place);
         self.review_at(place, new.frame.oldest + LEAST_LIMIT);
-        self.route.hold(place, new.proof(), new.frame.oldest, now);
+        self.route.hold(place, new.proof(), new.frame.as_of(), now);
         self.put(place, Some(new), carrier);
     }
 
@@ -291,7 +306,7 @@ impl Table {
     pub fn start_a_new_route(&mut self, now: Instant) {
         self.route = self.route.successor();
         for (place, held) in self.rows.iter().enumerate().filter_map(|(place, row)| Some((place, row.held.as_ref()?))) {
-            self.route.hold(place, held.proof(), held.frame.oldest, now);
+            self.route.hold(place, held.proof(), held.frame.as_of(), now);
         }
     }
 
@@ -321,6 +336,7 @@ impl Table {
         let row = &mut self.rows[place];
         let dated = held.as_ref().filter(|_| row.gateways > 0);
         self.oldest.set(place, dated.map_or(Instant::NEVER, |held| held.frame.oldest));
+        self.as_of.set(place, dated.map_or(Instant::NEVER, |held| held.frame.as_of()));
         self.missing = self.missing.wrapping_sub(row.missing());
         (row.held, row.carrier) = (held, carrier);
         self.missing = self.missing.wrapping_add(row.missing());

@@ -86,11 +86,11 @@ impl Host {
 
     /// Readings from after this have been asked for, and the next beat may be far off. Each child's frame is then due.
     pub(super) fn hurry(&mut self, after: Instant, now: Instant) {
-        if self.table.gist(now).oldest >= self.awaits_since || after - self.awaits > 2 * PATIENCE {
+        if self.table.gist(now).as_of >= self.awaits_since || after - self.awaits > 2 * PATIENCE {
             self.awaits_since = after;
         }
         for (place, held) in self.places.iter_mut().zip(self.table.frames()) {
-            if let Some(held) = held.filter(|held| held.frame.oldest < after) {
+            if let Some(held) = held.filter(|held| held.frame.as_of() < after) {
                 place.due = place.due.min(after.max(now) + 2 * TICK + held.frame.descent() * 2);
             }
         }
@@ -138,7 +138,7 @@ impl Host {
             // It ages no lease, and no answer has to wait for its next frame.
             Some(held) if !self.table.has_readings(place) => return held.frame.oldest + self.lease(),
             // Some output has asked again and again for younger readings, and cannot move until it has them.
-            Some(held) if held.frame.oldest < self.awaits_since && self.awaits - self.awaits_since >= LEAST_LIMIT => {
+            Some(held) if held.frame.as_of() < self.awaits_since && self.awaits - self.awaits_since >= LEAST_LIMIT => {
                 self.awaits.min(held.frame.oldest + self.rhythm.limit)
             }
             Some(held) => held.frame.oldest + self.rhythm.limit,

@@ -31,17 +31,17 @@ impl Bar {
         Bar { at: proof.at, digest: proof.digest.filter(|_| !proof.is_behind), made: proof.made, by: came }
     }
 
-    /// `oldest` is the frame's [oldest reading](crate::Frame::oldest).
-    pub fn is_met_by(&self, proof: &Proof, oldest: Instant) -> bool {
+    /// A sensor's newest sample never goes back. So a frame that is [as of](crate::Dates::as_of) a later time has none that is older.
+    pub fn is_met_by(&self, proof: &Proof, as_of: Instant) -> bool {
         !proof.is_behind && proof.covers(self.at)
             || self.digest.is_some() && self.digest == proof.digest
-            || self.by < oldest
+            || self.by < as_of
             || proof.made.zip(self.made).is_some_and(|(new, old)| new.are_after(old))
     }
 
     /// Whether any frame that meets the bar of this one meets it too.
-    pub fn gives_way_to(&self, proof: &Proof, oldest: Instant) -> bool {
-        proof.covers(self.at) || proof.digest.is_some() && self.is_met_by(proof, oldest)
+    pub fn gives_way_to(&self, proof: &Proof, as_of: Instant) -> bool {
+        proof.covers(self.at) || proof.digest.is_some() && self.is_met_by(proof, as_of)
     }
 }
 
@@ -52,19 +52,19 @@ impl Floor {
     }
 
     /// If the frame may have an older reading: the time after which readings would settle that.
-    pub fn doubts(&self, proof: &Proof, oldest: Instant) -> Option<Instant> {
-        self.0.iter().filter(|bar| !bar.is_met_by(proof, oldest)).map(|bar| bar.by).max()
+    pub fn doubts(&self, proof: &Proof, as_of: Instant) -> Option<Instant> {
+        self.0.iter().filter(|bar| !bar.is_met_by(proof, as_of)).map(|bar| bar.by).max()
     }
 
     /// The frame has been used, whether it met the floor or not.
-    pub fn raise(&mut self, proof: &Proof, oldest: Instant, came: Instant) {
-        self.leave_to(proof, oldest);
+    pub fn raise(&mut self, proof: &Proof, as_of: Instant, came: Instant) {
+        self.leave_to(proof, as_of);
         self.add(Bar::of(proof, came));
     }
 
     /// The same, if another floor is to keep the frame's own bar.
-    pub fn leave_to(&mut self, proof: &Proof, oldest: Instant) {
-        self.0.retain(|bar| !bar.gives_way_to(proof, oldest));
+    pub fn leave_to(&mut self, proof: &Proof, as_of: Instant) {
+        self.0.retain(|bar| !bar.gives_way_to(proof, as_of));
     }
 
     /// No frame with a reading from over a lease ago is used.

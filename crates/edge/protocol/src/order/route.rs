@@ -95,7 +95,7 @@ struct Row {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Held {
     proof: Proof,
-    oldest: Instant,
+    as_of: Instant,
     came: Instant,
     meets_the_floor: bool,
     has_raised_the_floor: bool,
@@ -117,8 +117,8 @@ impl Route {
     }
 
     /// Whether a frame of the child at this place meets its floor.
-    pub fn admits(&self, place: usize, proof: &Proof, oldest: Instant) -> bool {
-        self.rows[place].floor.doubts(proof, oldest).is_none()
+    pub fn admits(&self, place: usize, proof: &Proof, as_of: Instant) -> bool {
+        self.rows[place].floor.doubts(proof, as_of).is_none()
     }
 
     pub fn is_behind(&self, place: usize) -> bool {
@@ -131,9 +131,9 @@ impl Route {
     }
 
     /// The floor rises only once the table is used, so a frame that is soon replaced binds nobody.
-    pub fn hold(&mut self, place: usize, proof: Proof, oldest: Instant, came: Instant) {
-        let meets_the_floor = self.admits(place, &proof, oldest);
-        self.rows[place].held = Some(Held { proof, oldest, came, meets_the_floor, has_raised_the_floor: false });
+    pub fn hold(&mut self, place: usize, proof: Proof, as_of: Instant, came: Instant) {
+        let meets_the_floor = self.admits(place, &proof, as_of);
+        self.rows[place].held = Some(Held { proof, as_of, came, meets_the_floor, has_raised_the_floor: false });
     }
 
     /// The child is missing. Its floor stays.
@@ -147,9 +147,9 @@ impl Route {
         (0..self.twins.len()).for_each(|twin| self.pass(twin, now));
         let at = self.place();
         let held = || self.rows.iter().flat_map(|row| &row.held);
-        let oldest = held().map(|it| it.oldest).fold(now, Instant::min);
+        let as_of = held().map(|it| it.as_of).fold(now, Instant::min);
         // Dates are proof enough of the others, even at a gateway, which got those later and to which these readings look older.
-        let passed = self.twins.iter().filter_map(|it| it.passed).filter(|&(_, came)| oldest - came < 2 * DATING_ERROR);
+        let passed = self.twins.iter().filter_map(|it| it.passed).filter(|&(_, came)| as_of - came < 2 * DATING_ERROR);
         let digests = || self.rows.iter().map(|row| row.held.as_ref()?.proof.digest);
         let made = Stamps::of(held().map(|it| it.proof.made));
         Proof {
@@ -226,14 +226,14 @@ impl Route {
         let is_met = |(place, bar): (usize, Bar)| {
             self.rows
                 .get(place)
-                .is_some_and(|row| row.held.as_ref().is_none_or(|it| bar.is_met_by(&it.proof, it.oldest)))
+                .is_some_and(|row| row.held.as_ref().is_none_or(|it| bar.is_met_by(&it.proof, it.as_of)))
         };
         let marks = &self.twins[twin].marks;
         let Some(last) = marks.iter().rposition(|(mark, came)| mark.bars(*came).all(is_met)) else { return };
         let (mark, came) = self.twins[twin].marks.drain(..=last).next_back().expect("it has just been found");
         for (place, bar) in mark.bars(came).filter(|(_, bar)| now - bar.by < self.lease) {
             let row = &mut self.rows[place];
-            if row.held.as_ref().is_none_or(|it| !bar.gives_way_to(&it.proof, it.oldest)) {
+            if row.held.as_ref().is_none_or(|it| !bar.gives_way_to(&it.proof, it.as_of)) {
                 self.has_risen |= row.floor.add(bar);
             }
         }
@@ -243,7 +243,7 @@ impl Route {
     fn raise_floors(&mut self, now: Instant) {
         for Row { floor, held } in &mut self.rows {
             if let Some(held) = held.as_mut().filter(|it| !it.has_raised_the_floor) {
-                floor.raise(&held.proof, held.oldest, held.came);
+                floor.raise(&held.proof, held.as_of, held.came);
                 (held.has_raised_the_floor, self.has_risen) = (true, true);
             }
             floor.expire(self.lease, now);

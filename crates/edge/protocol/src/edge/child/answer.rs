@@ -36,7 +36,7 @@ impl Child {
     fn brings_what_is_awaited(&self, new: &Heard) -> bool {
         self.answer.as_ref().is_some_and(|held| {
             (new.rank == self.chosen && held.rank != self.chosen)
-                && self.awaiting.is_met_by(held.frame.oldest, new)
+                && self.awaiting.is_met_by(held.frame.as_of(), new)
                 && !held.has_more_than(new)
         })
     }
@@ -216,16 +216,20 @@ impl Child {
         self.answer.as_ref().map_or(Instant::LONG_AGO, |answer| answer.frame.oldest)
     }
 
-    /// Asks for an answer whose readings were all taken after this.
+    pub(super) fn answers_as_of(&self) -> Instant {
+        self.answer.as_ref().map_or(Instant::LONG_AGO, |answer| answer.frame.as_of())
+    }
+
+    /// Asks for an answer that is as of a time after this.
     pub fn await_readings(&mut self, after: Instant, post: &impl Post) {
         // A request is soon forgotten, and the next beat may be far off.
         let now = post.now();
-        let is_forgotten = (PATIENCE..self.timing.lease()).contains(&(now - after)) && self.answers_oldest() < after;
+        let is_forgotten = (PATIENCE..self.timing.lease()).contains(&(now - after)) && self.answers_as_of() < after;
         if is_forgotten && self.awaiting.is_standing(now) {
             return;
         }
         let after = if is_forgotten { now } else { after };
-        self.awaiting.ask(after, self.answers_oldest(), self.way(post).0);
+        self.awaiting.ask(after, self.answers_as_of(), self.way(post).0);
     }
 
     /// The same of every host, if its own gives only old answers and another's much younger one has had to be `refused`.

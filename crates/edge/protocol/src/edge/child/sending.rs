@@ -199,7 +199,7 @@ impl Child {
         let mut note = Note::new(self.channel, Header::Up(up), frame);
         self.banding.write(&mut note);
         let asks = u8::from(self.role == Role::Gateway && self.awaiting.is_untold());
-        self.awaiting.write(&mut note, self.answers_oldest(), now);
+        self.awaiting.write(&mut note, self.answers_as_of(), now);
         self.flying.extend((kind != Kind::Reply).then_some(now));
         let copies = if kind == Kind::Reply { 1 } else { self.schedule(post).copies(self.hosts.len()).max(1 + asks) };
         post.post_copies(host, note, copies);

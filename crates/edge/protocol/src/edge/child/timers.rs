@@ -96,12 +96,12 @@ impl Child {
             Timer::Move if self.change != Change::None => Some(free.max(self.wave())),
             Timer::Move => Some(self.owed().max(free).max(self.moved + SOONEST).max(self.wave())),
             Timer::Awaited => {
-                let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.oldest, frame.oldest);
+                let has_come = Awaiting::is_served_by(self.awaited(), self.sent.as_ref()?.as_of(), frame.as_of());
                 // While values move, a frame that is only nearly young enough goes within a tick anyway.
                 let is_busy =
                     self.role == Role::Aggregator && self.sent_at() == self.moved && self.due - self.moved <= SOONEST;
-                let has_come = has_come && (!is_busy || self.awaited() <= frame.oldest);
-                let can_ride = self.role == Role::Aggregator && self.awaiting.can_ride(self.sent.as_ref()?.oldest);
+                let has_come = has_come && (!is_busy || self.awaited() <= frame.as_of());
+                let can_ride = self.role == Role::Aggregator && self.awaiting.can_ride(self.sent.as_ref()?.as_of());
                 (has_come || self.awaiting.is_untold() && !can_ride).then_some(affordable)
             }
             Timer::Call => (!self.callers.is_empty()).then_some(Instant::LONG_AGO),
