@@ -3,6 +3,7 @@
 
 use poletop_engine::Allowances;
 use poletop_plan::Band;
+use poletop_protocol::timing::TICK;
 
 use crate::below::Kind;
 use crate::devices::readings;
@@ -36,7 +37,8 @@ impl Computation {
                 *allowed = &all_busy;
             }
         }
-        let bands = self.circuit.evaluator.bands(&Allowances { parent, children });
+        let bands =
+            self.circuit.evaluator.bands(&Allowances { parent, children, is_paced: rules.timing.pace() > TICK });
         let wish = |(place, heard): (usize, &Option<Received>)| {
             let frame = &heard.as_ref()?.frame;
             if !rules.are_a_gateways() {

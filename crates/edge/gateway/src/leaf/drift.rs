@@ -13,8 +13,10 @@ const SHARE: u64 = 25;
 const STEPS: f32 = 6.0;
 /// The usual step is a mean over about this many samples.
 const SAMPLES: f32 = 128.0;
-/// A leap is this many usual steps, and this many times the largest of late, which fades by half in about 30 s.
+/// A leap is this many usual steps, and this many times any that has been common of late. Those fade by half in about 30 s.
 const LEAP: (f32, f32) = (12.0, 4.0);
+/// A step is common once there have been this many as large. So a few steps hide no later one, and a slow meter's noise is no leap.
+const COMMON: usize = 4;
 const FADING: f32 = 0.995;
 /// Too little is known of a reading with fewer samples.
 const FEWEST_SAMPLES: f32 = 5.0;
@@ -28,7 +30,8 @@ pub enum Motion {
 #[derive(Clone, Copy, Default)]
 struct Steps {
     usual: f32,
-    largest: f32,
+    /// In falling order.
+    largest: [f32; COMMON],
 }
 
 #[derive(Default)]
@@ -42,7 +45,9 @@ pub struct Drift {
 
 impl Drift {
     pub fn note_told(&mut self, readings: &Rows) {
-        self.told.clone_from(readings);
+        if !self.steps.is_empty() {
+            self.told.clone_from(readings);
+        }
     }
 
     /// Takes the `new` readings. Gives the place of each word that has drifted or leapt, once.
@@ -56,11 +61,14 @@ impl Drift {
         for (at, (Steps { usual, largest }, told)) in self.steps.iter_mut().zip(&mut self.told.words).enumerate() {
             let (was, is): (Word, Word) = (last.words[at], new.words[at]);
             let step = is.abs_diff(was) as f32;
-            if self.samples > FEWEST_SAMPLES && step > (*usual * LEAP.0).max(*largest * LEAP.1) {
+            if self.samples > FEWEST_SAMPLES && step > (*usual * LEAP.0).max(largest[COMMON - 1] * LEAP.1) {
                 found.push((at, Motion::Leap));
             }
             *usual += (step - *usual) / self.samples;
-            *largest = step.max(*largest * FADING);
+            let mut carried = step;
+            for kept in largest {
+                (*kept, carried) = (carried.max(*kept * FADING), carried.min(*kept * FADING));
+            }
             let change = is.abs_diff(*told);
             if change > told.unsigned_abs() / SHARE && change as f32 > *usual * STEPS {
                 found.push((at, Motion::Drift));
@@ -95,13 +103,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_step_far_beyond_the_last_few_is_a_leap() {
+    fn a_step_is_a_leap_until_such_steps_are_common() {
         let noise = |sample: i64| sample * sample % 23 - 11;
         let steps = |sample: i64| match sample {
             ..100 => 0,
             100..300 => 300 * (sample / 20 % 2),
             _ => 5_000,
         };
-        assert_eq!(find(Motion::Leap, (0..600).map(|sample| steps(sample) + noise(sample))), [100, 300]);
+        assert_eq!(find(Motion::Leap, (0..600).map(|sample| steps(sample) + noise(sample))), [100, 120, 140, 160, 300]);
     }
 }

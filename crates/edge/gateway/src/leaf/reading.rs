@@ -127,8 +127,8 @@ impl Reader {
     }
 
     /// The last frame's readings have gone up.
-    pub fn note_sent(&mut self, charge: &Charge) {
-        if let Some(last) = self.last.as_ref().filter(|_| charge.has_rare_answers()) {
+    pub fn note_sent(&mut self) {
+        if let Some(last) = &self.last {
             self.drift.note_told(&last.rows);
         }
     }
@@ -152,7 +152,8 @@ impl Reader {
         let (mut news, mut moves, mut stirs) = (0, 0, smallvec![Stir::default(); lanes_of(&charge.duty)]);
         if let Some(last) = &self.last {
             stirs.clone_from(&last.stirs);
-            let motions = if charge.has_rare_answers() { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
+            let may_wait = charge.has_rare_answers() || charge.duty.timing.pace() > TICK;
+            let motions = if may_wait { self.drift.follow(&last.rows, &rows) } else { Vec::new() };
             let is_news = count_stirs(&charge.duty, (&last.rows, &rows), (bands, &motions), &mut stirs);
             news = last.news.wrapping_add(is_news.into());
             moves = last.moves.wrapping_add((stirs != last.stirs).into());

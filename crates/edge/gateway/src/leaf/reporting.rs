@@ -154,7 +154,7 @@ impl Leaf {
     }
 
     fn share_bands(&mut self, out: &mut Outside) {
-        let (allowed, answered) = (self.edge.allowed(), self.edge.answer().map(|it| it.frame.edition));
+        let (allowed, answered) = (self.edge.allowed_to_readings(), self.edge.answer().map(|it| it.frame.edition));
         let leader =
             self.edge.offered().and_then(|it| self.plans.iter().position(|plan| plan.charge.edition() == it.edition));
         for at in 0..self.plans.len() {

@@ -151,7 +151,7 @@ impl Running {
     pub fn note_sent(&mut self, charge: &Charge, out: &mut Outside) -> Option<(u64, Arc<View>)> {
         let (id, view) = self.computation.keep_choice(out)?;
         self.reader.record(charge, id, None, out);
-        self.reader.note_sent(charge);
+        self.reader.note_sent();
         Some((id, view))
     }
 

@@ -59,8 +59,8 @@ pub struct Banding {
 }
 
 impl Banding {
-    /// Puts these bands on the neighbour's rows. Says whether it should be told soon, and not merely with the next note.
-    pub fn wish(&mut self, rows: &Rows, bands: &[Band]) -> bool {
+    /// Puts these bands on the neighbour's rows. Says what that is to it: unless it is nothing, it should be told before the next note.
+    pub fn wish(&mut self, rows: &Rows, bands: &[Band]) -> Change {
         let told = self.ours.as_ref().map(|ours| ours.of(rows)).unwrap_or_default();
         let fit = fit(&told, rows, bands);
         if fit != Fit::Good || told.len() < bands.len() {
@@ -69,7 +69,11 @@ impl Banding {
             let digests = last.map_or([0; 2], |last| [last.digest, self.acknowledged]);
             self.ours = Some(new.told_apart_from(digests, rows));
         }
-        fit == Fit::Wrong
+        match fit {
+            Fit::Good | Fit::Cramped => Change::None,
+            Fit::Wrong => Change::Move,
+            Fit::Blind => Change::News,
+        }
     }
 
     /// Whether we have put any on rows of this shape.
@@ -268,6 +272,8 @@ enum Fit {
     Cramped,
     /// It has left them, or has over twice the room that it should.
     Wrong,
+    /// The same, of a firm band. A comparison could change its outcome unseen.
+    Blind,
 }
 
 fn fit(told: &[Band], rows: &Rows, bands: &[Band]) -> Fit {
@@ -277,7 +283,10 @@ fn fit(told: &[Band], rows: &Rows, bands: &[Band]) -> Fit {
         let is_too_wide = |(had, should): (u64, u64)| should != u64::MAX && had / Band::TOLERANCE > should;
         let is_cramped = |(had, should): (u64, u64)| had != u64::MAX && had < should / 4;
         let has_no_room = had[2..] == [0, 0] || !told.calm.contains(word);
-        if had.into_iter().zip(should).any(is_too_wide) || has_no_room && should[2..] != [0, 0] && had != should {
+        if had.into_iter().zip(should).take(2).any(is_too_wide) {
+            Fit::Blind
+        } else if had.into_iter().zip(should).any(is_too_wide) || has_no_room && should[2..] != [0, 0] && had != should
+        {
             Fit::Wrong
         } else if had.into_iter().zip(should).any(is_cramped) {
             Fit::Cramped
@@ -353,6 +362,6 @@ mod tests {
             fit(&told.of(&rows), &rows, &bands)
         };
         let cases = [(1_040_000, 1_050_000), (1_040_000, 1_042_000), (1_060_000, 1_090_000), (1_040_000, 1_200_000)];
-        assert_eq!(cases.map(fits), [Fit::Good, Fit::Wrong, Fit::Wrong, Fit::Cramped]);
+        assert_eq!(cases.map(fits), [Fit::Good, Fit::Blind, Fit::Blind, Fit::Cramped]);
     }
 }

@@ -322,12 +322,14 @@ impl Caller {
             self.has_moved = true;
             // Its outputs may be about to do without the gateway that is back.
             let is_pressing = is_fuller && now < self.owed.min(self.moves.ready_at()) && self.news.take_spare(now);
-            let as_news = if change == Change::News { self.news.ready_at() } else { Instant::NEVER };
             // The other gateways that see the same event have yet to be heard.
             let as_the_first = if rhythm.has_rested(now, self.moved) { now + rhythm.linger } else { Instant::NEVER };
-            let may_wait = self.sent.as_ref().is_some_and(|sent| answer.differs_only_in_values(sent));
-            let paced =
-                if may_wait { self.wave(rhythm, now).min(as_news).min(as_the_first) } else { Instant::LONG_AGO };
+            let may_wait = |sent: &Arc<Frame>| {
+                answer.differs_only_in_values(sent)
+                    && !self.banding.has_left(&sent.rows, &answer.rows, |band| band.firm)
+            };
+            let may_wait = change != Change::News && self.sent.as_ref().is_some_and(may_wait);
+            let paced = if may_wait { self.wave(rhythm, now).min(as_the_first) } else { Instant::LONG_AGO };
             self.owe(if is_pressing { now } else { self.moves.ready_at().max(paced) });
         }
     }
@@ -357,8 +359,10 @@ impl Caller {
 
     /// Puts these bands on its frame, and has it told if it must know.
     pub fn wish(&mut self, frame: &Frame, bands: &[Band], rhythm: &Rhythm, now: Instant) {
-        if self.banding.wish(&frame.rows, bands) {
-            self.owe(self.wave(rhythm, now).max(self.sent_at + PACE));
+        match self.banding.wish(&frame.rows, bands) {
+            Change::None => {}
+            Change::Move => self.owe(self.wave(rhythm, now).max(self.sent_at + PACE)),
+            Change::News => self.owe(self.sent_at + PACE),
         }
     }
 

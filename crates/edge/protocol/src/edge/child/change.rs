@@ -27,6 +27,16 @@ impl Child {
         self.offered.as_ref().map(|frame| self.allowed_for(&frame.rows)).unwrap_or_default()
     }
 
+    /// The same, for a gateway's readings. A pace holds moves back, so while a word is outside its firm band, any move of it is news.
+    pub fn allowed_to_readings(&self) -> Vec<Band> {
+        let mut bands = self.allowed();
+        let words = self.offered.iter().filter(|_| self.is_paced()).flat_map(|frame| &frame.rows.words);
+        for (band, &word) in bands.iter_mut().zip(words).filter(|(band, word)| !band.firm.contains(**word)) {
+            *band = Band { firm: Band::busy(word).calm, ..Band::busy(word) };
+        }
+        bands
+    }
+
     /// The same, as they came.
     pub fn bands(&self) -> Option<&Bands> {
         self.banding.theirs()
@@ -52,7 +62,9 @@ impl Child {
     pub fn wish(&mut self, bands: &[Band]) {
         if let Some(Heard { frame, .. }) = &self.answer {
             let is_untold = !self.banding.has_wished_for(&frame.rows);
-            if self.banding.wish(&frame.rows, bands) || is_untold {
+            let change = self.banding.wish(&frame.rows, bands);
+            self.owes_firm_bands |= change == Change::News;
+            if change > Change::None || is_untold {
                 self.owed = Instant::LONG_AGO;
             }
         }

@@ -160,6 +160,8 @@ pub struct Child {
     banding: Banding,
     /// When its host must be sent a note, to learn of new bands.
     owed: Instant,
+    /// Whether a comparison rests on those, so that no pace may hold them back.
+    owes_firm_bands: bool,
     awaiting: Awaiting,
     news: NewsTokens,
     ticks: TickTokens,
@@ -222,6 +224,7 @@ impl Child {
             copy_due: Instant::NEVER,
             banding: Banding::default(),
             owed: Instant::NEVER,
+            owes_firm_bands: false,
             awaiting: Awaiting::NOTHING,
             news: NewsTokens::FULL,
             ticks: TickTokens::FULL,

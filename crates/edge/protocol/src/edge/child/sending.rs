@@ -185,6 +185,7 @@ impl Child {
         });
         (self.sent, self.number) = (Some(frame.clone()), self.number.wrapping_add(1));
         (self.change, self.owed, self.stirred) = (Change::None, Instant::NEVER, Instant::NEVER);
+        self.owes_firm_bands = false;
         self.answered = if self.is_retiring || was_idle { now } else { self.answered.min(now) };
     }
 

@@ -128,6 +128,7 @@ impl Child {
         let is_the_first = self.change != Change::None && rhythm.has_rested(self.stirred, self.moved);
         let waits =
             self.is_paced() && self.stirred < Instant::NEVER && !is_the_first && new.differs_only_in_values(old);
+        let waits = waits && self.change != Change::News && !self.owes_firm_bands;
         if waits { rhythm.wave_from(self.stirred) } else { Instant::LONG_AGO }
     }
 
