@@ -2,9 +2,9 @@
 //!
 //! Only a gateway can open one, and a calm gateway may not speak to this host for minutes. So the host asks each of its twins in
 //! turn to tell the gateways that it has not met, and they call it. Its twins may all have restarted too, so under a long lease it
-//! also keeps each gateway's [`Doorbell`] on its disk.
+//! also keeps each gateway's [`Doorbell`] on its disk. They may all have lost their disks, so the controllers above it keep a copy.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use poletop_plan::{NodeId, SealedSlice};
 use poletop_protocol::Message;
@@ -21,20 +21,44 @@ const AT_ONCE: usize = 14;
 const RINGS: usize = 3;
 /// A gateway whose address keeps changing must not wear the disk out.
 const ROUNDS_BETWEEN_SAVES: u64 = 10;
+/// Of one controller's. No board serves so many gateways.
+const MOST_KEPT: usize = 20_000;
 
 pub struct Doorbells {
     stored: Vec<Doorbell>,
     /// The last start's that are still to be rung, each with how often it has been.
     unrung: VecDeque<(Doorbell, usize)>,
+    /// How many more times those that are stored are to be sent up.
+    unsent: usize,
+    /// Those of each controller below, with how many more times they are to be sent back.
+    kept: BTreeMap<NodeId, (Vec<Doorbell>, usize)>,
 }
 
 impl Doorbells {
     pub fn new(stored: Vec<Doorbell>) -> Doorbells {
-        Doorbells { unrung: stored.iter().map(|&bell| (bell, 0)).collect(), stored }
+        Doorbells { unrung: stored.iter().map(|&bell| (bell, 0)).collect(), stored, unsent: 0, kept: BTreeMap::new() }
+    }
+
+    /// That controller or this one has restarted. `above` keep this one's.
+    pub fn handle_connected(&mut self, peer: NodeId, above: &[NodeId]) {
+        self.kept.entry(peer).and_modify(|(_, unsent)| *unsent = RINGS);
+        self.unsent = if above.contains(&peer) { RINGS } else { self.unsent };
+    }
+
+    pub fn keep(&mut self, from: NodeId, mut bells: Vec<Doorbell>) {
+        bells.truncate(MOST_KEPT);
+        self.kept.insert(from, (bells, 0));
+    }
+
+    /// They are an earlier start's. Any that its disk had too are being rung already.
+    pub fn take_back(&mut self, bells: Vec<Doorbell>) {
+        if self.unrung.is_empty() {
+            self.unrung = bells.into_iter().take(MOST_KEPT).map(|bell| (bell, 0)).collect();
+        }
     }
 
     /// Call it in each round of chores. The leases of a site wait for its last gateway, so this is in more haste than [`Strangers::ask`].
-    pub fn advance(&mut self, round: u64, out: &mut Outside) {
+    pub fn advance(&mut self, round: u64, above: &[NodeId], out: &mut Outside) {
         self.unrung.retain(|&(bell, rings)| rings < RINGS && out.links.heard(bell.gateway).is_none());
         let count = self.unrung.len().min(4 * AT_ONCE);
         for (bell, rings) in self.unrung.range_mut(..count) {
@@ -45,6 +69,15 @@ impl Doorbells {
         if round.is_multiple_of(ROUNDS_BETWEEN_SAVES) && out.links.doorbells().ne(self.stored.iter().copied()) {
             self.stored = out.links.doorbells().collect();
             out.actions.push_back(Action::StoreDoorbells(self.stored.clone()));
+            self.unsent = RINGS;
+        }
+        if self.unsent > 0 && !self.stored.is_empty() && self.unrung.is_empty() && !out.links.is_strained() {
+            self.unsent -= 1;
+            above.iter().for_each(|&keeper| out.links.send(keeper, Message::KeepDoorbells(self.stored.clone())));
+        }
+        for (&below, (bells, unsent)) in self.kept.iter_mut().filter(|(_, (_, unsent))| *unsent > 0) {
+            *unsent -= 1;
+            out.links.send(below, Message::YourDoorbells(bells.clone()));
         }
     }
 }

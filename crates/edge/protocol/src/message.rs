@@ -11,6 +11,7 @@ use crate::directives::{DirectiveTalk, HeadcountTalk};
 use crate::edge::Unaddressed;
 pub use crate::edge::{Channel, Note, Span};
 use crate::host::Mirror;
+use crate::link::Doorbell;
 use crate::link::{Fragment, Lacking};
 use crate::record::{self, RecordTalk};
 
@@ -84,12 +85,16 @@ pub enum Message {
     /// controller, and on to the keepers' boards.
     RevokedOperators(Vec<OperatorRevocation>),
 
-    /// From a gateway, which will be heard again within so many seconds, unless that is 0. It is not answered.
+    /// From a gateway, which will be heard again within so many seconds, unless that is 0.
     Keepalive(u8),
     /// To a gateway: these hosts are waiting to hear from it. From a host to a twin: it has not met these gateways.
     Wanted(Vec<NodeId>),
     /// For a note that [asks](Note::receipt) for one. The receiver's [`link`](crate::link) sends it.
     NoteReceipt(Channel, u8),
+    /// From a controller to its depots, or from a depot to the keepers' boards, in case it loses its disk.
+    KeepDoorbells(Vec<Doorbell>),
+    /// The other way, once it has restarted.
+    YourDoorbells(Vec<Doorbell>),
 }
 
 /// How slices spread. See the controller's `stock`.

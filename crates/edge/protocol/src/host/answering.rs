@@ -182,10 +182,10 @@ impl Host {
                 if service.held.is_some_and(|held| self.outbox.is_ahead(place, &held.frame)) {
                     self.outbox.due = now;
                 }
-            } else if service
-                .answer
-                .is_some_and(|it| self.awaited <= it.as_of() && self.callers[at].needs_younger_readings(it, post))
-            {
+            } else if service.answer.is_some_and(|it| {
+                let is_asking = self.awaited > it.as_of() && now - self.awaited < 2 * TICK;
+                !is_asking && self.callers[at].needs_younger_readings(it, post)
+            }) {
                 self.awaited = now;
             }
             let next = self.callers[at].next_timer(service, now);

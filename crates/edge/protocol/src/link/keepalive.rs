@@ -1,7 +1,8 @@
 //! Keeps a gateway within reach of its controllers while it has nothing to say.
 //!
-//! A NAT lets a controller in only for a while after the gateway last sent to it. So the gateway sends a keepalive, which draws no
-//! reply and says when the next will come. A controller that misses one asks for it, before the NAT forgets.
+//! A NAT lets a controller in only for a while after the gateway last sent to it. So the gateway sends a keepalive, which says
+//! when the next will come. A controller that misses one asks for it, before the NAT forgets. An outage outlasts that. So of the keepalives
+//! that a calm gateway sends together, one asks for a reply, and if none comes it tries all its hosts until one is heard.
 //!
 //! What the gateway knows of a controller's clock fades by a thousandth of the time since it last heard it, and its frames then look
 //! that much older. So a controller that has long been unheard is pinged too.
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::header::{Index, RESET};
 use super::{Datagram, Links, Peer, Route};
-use crate::timing::PATIENCE;
+use crate::timing::{PATIENCE, RETRY};
 use crate::{Instant, Message};
 
 /// The period for a NAT that forgets in 30 s, which is the least that is common.
@@ -89,10 +90,35 @@ impl Links {
             return due(sent);
         }
         self.send(peer, terms.message());
-        if now - heard.min(sent) >= unheard {
+        let is_in_doubt = |peer: &Peer| peer.connection.as_ref().is_none_or(|it| now - it.heard >= PATIENCE);
+        let asks = !keepalive.is_zero() && self.lease > PATIENCE && self.unanswered.is_none();
+        let asks = asks && self.peers.values().all(is_in_doubt);
+        if asks {
+            self.unanswered = Some((now, now));
+        }
+        if asks || now - heard.min(sent) >= unheard {
             self.send(peer, Message::Ping);
         }
         due(now)
+    }
+
+    /// Tries each of these hosts again if a keepalive has gone unanswered, and says when to call again.
+    pub fn insist(&mut self, hosts: &[NodeId], terms: InTouch) -> Instant {
+        let Some((first, last)) = self.unanswered else { return Instant::NEVER };
+        if hosts.is_empty() || hosts.iter().any(|&host| self.heard(host) > Some(first)) {
+            self.unanswered = None;
+            return Instant::NEVER;
+        }
+        let gap = hosts.iter().map(|&host| self.round_trip(host) * 2).min().unwrap_or_default().max(RETRY);
+        if self.now < last + gap {
+            return last + gap;
+        }
+        self.unanswered = Some((first, self.now));
+        for &host in hosts {
+            self.send(host, terms.message());
+            self.send(host, Message::Ping);
+        }
+        self.now + gap
     }
 
     /// Asks for each keepalive that is overdue.
