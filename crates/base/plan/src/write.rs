@@ -34,8 +34,8 @@ pub struct Write<Time> {
 pub struct Hold<Time> {
     /// Unless this is renewed, the device is left as it is from then on, whatever it has.
     pub asked_until: Time,
-    /// That is this long after the oldest reading behind it.
-    pub lease: Duration,
+    /// No sample that it now rests on was taken before this.
+    pub taken: Time,
     /// The device may have had this command already, as from the gateway's last start. If it shows the value, it is
     /// not to be actuated again.
     pub may_be_in_force: bool,
@@ -121,9 +121,9 @@ impl<Time: Copy + Ord> Write<Time> {
             longest,
             may_be_in_force,
         });
-        let hold = hold.map(|Hold { asked_until, lease, may_be_in_force, earlier, number }| Hold {
+        let hold = hold.map(|Hold { asked_until, taken, may_be_in_force, earlier, number }| Hold {
             asked_until: change(asked_until),
-            lease,
+            taken: change(taken),
             may_be_in_force,
             earlier,
             number,
@@ -140,6 +140,11 @@ impl<Time: Copy + Ord> Write<Time> {
     pub fn renew(&mut self, until: Time) {
         self.lease.iter_mut().for_each(|lease| lease.expires = until);
         self.hold.iter_mut().for_each(|hold| hold.asked_until = until);
+    }
+
+    /// Its hold rests on later samples.
+    pub fn rest_on(&mut self, taken: Time) {
+        self.hold.iter_mut().for_each(|hold| hold.taken = hold.taken.max(taken));
     }
 
     /// Makes it the fail-safe that follows it, which keeps its version.

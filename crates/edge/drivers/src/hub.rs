@@ -36,7 +36,7 @@ pub enum Command {
     WriteUnless(Write, Spared),
     Bound(OutputName, Allowed),
     Watch(OutputName),
-    Renew(OutputName, Duration),
+    Renew(OutputName, Duration, Option<Duration>),
     Recorded(OutputName, u64, Sending),
     LeaveAlone(OutputName),
     LetGo(DeviceName),
@@ -111,8 +111,8 @@ impl Hub {
                     self.ledger.record_if_vacant((write.device.clone(), write.output.clone()), write);
                 }
                 Command::LeaveAlone(name) => self.ledger.leave_alone(&name, self.units.contains_key(&name.0)),
-                Command::Renew(name, expires) => {
-                    self.ledger.renew(&name, expires);
+                Command::Renew(name, expires, taken) => {
+                    self.ledger.renew(&name, expires, taken);
                     self.announce(&name);
                 }
                 Command::Recorded(name, version, sending) => {

@@ -61,6 +61,8 @@ pub struct Sample {
     pub values: SmallVec<[Number; 2]>,
     /// No later than the measurement, on the clock of [`now`].
     pub taken: Duration,
+    /// That clock begins at the board's boot. A slow meter's last report may be this much older.
+    pub before_boot: Duration,
     /// When it reached the driver, which is no earlier than the measurement.
     pub arrived: Duration,
     /// For a slow meter: how long operators and the history are shown it while no program reads its input.
@@ -68,6 +70,12 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// It has no columns, so the input is missing from then on.
+    pub(crate) fn withdrawal(device: DeviceName, input: Arc<str>, at: Duration) -> Sample {
+        let (columns, values, before_boot) = Default::default();
+        Sample { device, input, columns, values, taken: at, before_boot, arrived: at, shown_for: None }
+    }
+
     /// That column, if this is the device's `power`.
     pub(crate) fn power(&self, column: &str) -> Option<Number> {
         let place = self

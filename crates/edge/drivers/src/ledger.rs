@@ -179,7 +179,7 @@ impl Ledger {
     }
 
     /// A renewal may have waited for a busy processor. No lease that has ended meanwhile is brought back.
-    pub fn renew(&self, name: &OutputName, expires: Duration) {
+    pub fn renew(&self, name: &OutputName, expires: Duration, taken: Option<Duration>) {
         self.update(name, |Entry { write, .. }| {
             if write.has_expired(now()) {
                 self.report(Event::LateRenewal {
@@ -189,6 +189,7 @@ impl Ledger {
                 });
             } else {
                 write.renew(expires);
+                taken.into_iter().for_each(|taken| write.rest_on(taken));
             }
         });
     }

@@ -170,8 +170,8 @@ impl Drivers {
     }
 
     /// Moves the end of the last write's lease, or of its hold.
-    pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
-        self.send(Command::Renew((device.clone(), output.clone()), expires));
+    pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration, taken: Option<Duration>) {
+        self.send(Command::Renew((device.clone(), output.clone()), expires, taken));
     }
 
     /// The command that was reported as pending can no longer be forgotten, and so may be sent.

@@ -272,7 +272,7 @@ impl Driver for Rooftops {
             Action::Write(write) | Action::WriteUnlessHigher(write) | Action::EndLease { write, .. } => {
                 self.take(write)
             }
-            Action::Renew { device, output, expires } => self.rooftop(&device).port(&output).renew(expires),
+            Action::Renew { device, output, expires, .. } => self.rooftop(&device).port(&output).renew(expires),
             Action::Bound { device, output, allowed } => self.rooftop(&device).port(&output).bound(allowed, time),
             Action::Watch { device, output } => self.rooftop(&device).port(&output).watch(),
             Action::LetGo(device) => self.let_go.push(device),

@@ -88,7 +88,7 @@ impl Driver for Equipment {
                             None => gateway.sensor(&name.0, &name.1, &sample.columns),
                         };
                         if let Some(sensor) = sensor {
-                            let taken = from_drivers(sample.taken)..=from_drivers(sample.arrived);
+                            let taken = from_drivers(sample.taken) - sample.before_boot..=from_drivers(sample.arrived);
                             gateway.handle_sample_within(sensor, taken, &sample.values);
                         } else if !std::mem::replace(&mut self.has_too_many_inputs, true) {
                             tracing::warn!(
@@ -140,7 +140,9 @@ impl Driver for Equipment {
             Action::Bound { device, output, allowed } => drivers.bound(device, output, allowed),
             Action::Watch { device, output } => drivers.watch(device, output),
             Action::LeaveAlone { device, output } => drivers.leave_alone(device, output),
-            Action::Renew { device, output, expires } => drivers.renew(&device, &output, for_drivers(expires)),
+            Action::Renew { device, output, expires, taken } => {
+                drivers.renew(&device, &output, for_drivers(expires), taken.map(for_drivers));
+            }
             Action::Recorded { device, output, version, sending } => {
                 drivers.note_recorded(device, output, version, sending);
             }

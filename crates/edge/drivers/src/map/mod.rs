@@ -405,6 +405,7 @@ impl Equipment for MappedDevice {
             };
             let (device, input, columns) = (self.device.clone(), input.clone(), columns.keys().cloned().collect());
             poll.samples.push(Sample {
+                before_boot: Duration::ZERO,
                 shown_for: None,
                 device,
                 input,

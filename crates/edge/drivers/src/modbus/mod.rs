@@ -6,6 +6,7 @@ mod answers;
 mod bridge;
 mod cadence;
 mod checks;
+mod disowning;
 mod failures;
 mod framing;
 mod freshness;

@@ -66,10 +66,8 @@ impl Output {
     /// fail-safe, since it would otherwise keep an older one.
     pub fn wanted(&self, write: Write, has_arrived: bool, now: Duration) -> Option<Write> {
         // A command is put right only if it rests on readings from after the device began to differ.
-        let is_put_right = |hold: Hold<_>| {
-            self.has_long_differed(now)
-                && self.differs_since.is_some_and(|since| since + hold.lease <= hold.asked_until)
-        };
+        let is_put_right =
+            |hold: Hold<_>| self.has_long_differed(now) && self.differs_since.is_some_and(|since| since <= hold.taken);
         if write.hold.is_some_and(|hold| write.is_left_alone(now) || has_arrived && !is_put_right(hold)) {
             return None;
         }

@@ -10,6 +10,7 @@ use tokio::time::{sleep, timeout};
 
 use super::cadence::Cadence;
 use super::checks::{Checks, is_quick};
+use super::disowning::Disowning;
 use super::failures::{is_changed, is_distrusted};
 use super::freshness::Freshness;
 use super::troubles::Troubles;
@@ -46,6 +47,7 @@ pub struct Session<E> {
     equipment: E,
     writer: Writer,
     freshness: Freshness,
+    disowning: Disowning,
     troubles: Troubles,
     checks: Checks,
     /// What overrides allowed its outputs when it last passed a check after a poll.
@@ -68,6 +70,7 @@ impl<E: Equipment> Session<E> {
         Session {
             writer: Writer::new(seat.clone()),
             freshness: Freshness::new(seat.unit.steady),
+            disowning: Disowning::default(),
             troubles: Troubles::default(),
             checks: Checks::default(),
             checked_under: Vec::new(),
@@ -269,6 +272,7 @@ impl<E: Equipment> Session<E> {
         if poll.has_read_back {
             self.writer.judge(&self.equipment);
         }
+        self.seat.ledger.deliver(self.disowning.follow(&poll.samples, poll.withheld.is_some(), now()));
         let (withheld, is_frozen) = (poll.withheld, self.report(poll));
         let frozen = is_frozen.then_some("its registers stand still, so it is too slow or has stopped measuring");
         self.troubles.note(fault.as_deref().or(frozen).or(withheld), TroubleKind::Unread, &self.seat);

@@ -212,7 +212,7 @@ impl Server {
                 for sample in samples.iter().filter(|it| it.power("kw").or(it.power("limit_kw")).is_some()) {
                     let limit = (sample.device.clone(), LIMIT.into());
                     match sample.power("limit_kw") {
-                        Some(kw) => client.note_sight(limit, Sight::Holds(kw), taken, false),
+                        Some(kw) => client.note_sight(limit, Sight::Holds(kw), sample.taken, false),
                         None => self.ledger.tell(&limit),
                     }
                     for output in BOUNDS_OF_POWER.into_iter().filter(|&output| output != LIMIT) {

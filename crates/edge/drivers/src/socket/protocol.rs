@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::{DeviceName, Revision, Timing};
 use serde::{Deserialize, Serialize};
 
 use crate::interface::parse_device;
@@ -55,14 +55,14 @@ pub struct Reading {
 }
 
 impl Reading {
-    pub fn into_sample(self, device: DeviceName, taken: Duration) -> Result<Sample> {
+    pub fn into_sample(self, device: DeviceName, (taken, before_boot): (Duration, Duration)) -> Result<Sample> {
         let given = BTreeMap::from_iter(self.values.into_iter().filter_map(|(column, value)| Some((column, value?))));
         for (column, value) in &given {
             ensure!(value.abs() < 1e12, "`{column}` of {device} must be below 10^12 in size");
         }
         let values = given.values().map(|&value| Number::from_f64(value)).collect();
         let columns = given.into_keys().collect();
-        Ok(Sample { device, input: self.input, columns, values, taken, arrived: now(), shown_for: None })
+        Ok(Sample { device, input: self.input, columns, values, taken, before_boot, arrived: now(), shown_for: None })
     }
 }
 
@@ -88,12 +88,19 @@ impl Observation {
     }
 }
 
-pub fn past_time(seconds: f64) -> Result<Duration> {
+/// For [`Sample::taken`] and [`Sample::before_boot`].
+pub fn past_time(seconds: f64) -> Result<(Duration, Duration)> {
     let now = now();
-    let time = Duration::try_from_secs_f64(seconds).ok().filter(|&time| time <= now + ROUNDING);
-    time.map(|time| time.min(now)).with_context(|| {
-        format!("`taken` must be a past time in seconds on CLOCK_BOOTTIME, which now reads {:.3}", now.as_secs_f64())
-    })
+    let time = Duration::try_from_secs_f64(seconds.abs()).ok().filter(|&time| seconds < 0.0 || time <= now + ROUNDING);
+    let before_boot = |time: Duration| (Duration::ZERO, time.min(2 * Timing::LONGEST_FRESH));
+    time.map(|time| if seconds < 0.0 { before_boot(time) } else { (time.min(now), Duration::ZERO) }).with_context(
+        || {
+            format!(
+                "`taken` must be a past time in seconds on CLOCK_BOOTTIME, which now reads {:.3}",
+                now.as_secs_f64()
+            )
+        },
+    )
 }
 
 #[derive(Deserialize)]

@@ -222,6 +222,7 @@ fn sample(device: &DeviceName, input: &str, columns: &[(&str, Option<Number>)], 
         values,
         taken,
         arrived: now(),
+        before_boot: Duration::ZERO,
         shown_for: None,
     }
 }

@@ -23,7 +23,7 @@ fn a_switch_is_put_right_only_while_the_rules_ask() {
     gateway.await_more("a", 4);
 
     // The last answer that asks for it rests on readings from before somebody opens it.
-    gateway.drivers.renew(&name("a"), &"close".into(), now() + Duration::from_secs(2));
+    gateway.drivers.renew(&name("a"), &"close".into(), now() + Duration::from_secs(2), None);
     gateway.await_more("a", 2);
     device.set(CLOSE, 0);
     gateway.await_more("a", A_WHILE);
@@ -305,7 +305,7 @@ fn a_command_that_ends_while_it_is_being_recorded_is_reported_as_not_sent() {
     gateway.is_disk_full = true;
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
     until(|| gateway.drain().last_sending.is_some());
-    gateway.drivers.renew(&name("a"), &"pulse".into(), now());
+    gateway.drivers.renew(&name("a"), &"pulse".into(), now(), None);
     gateway.drivers.note_recorded(name("a"), "pulse".into(), 1, gateway.last_sending.unwrap());
     until(|| gateway.drain().deliveries == ["pulse Pending", "pulse Failed"]);
     assert!(device.written(PULSE).is_empty());
@@ -397,7 +397,7 @@ fn a_switch_is_not_called_written_after_its_command_has_ended_unless_it_has_been
         let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
         gateway.drivers.write(command("a", "close", 1.0, LONG, false));
         gateway.await_status("a close", "unsupported");
-        gateway.drivers.renew(&name("a"), &"close".into(), now());
+        gateway.drivers.renew(&name("a"), &"close".into(), now(), None);
         gateway.await_more("a", A_WHILE);
         gateway.await_status("a close", "unsupported");
         device.state().broken.clear();

@@ -33,7 +33,7 @@ fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
     line.set(1, "frozen", json!(true));
     let froze = now();
     gateway.drivers.write(with_failsafe_of_zero(rule("cap", "close", 1.0, LONG)));
-    gateway.drivers.renew(&name("cap"), &"close".into(), now());
+    gateway.drivers.renew(&name("cap"), &"close".into(), now(), None);
     until(|| line.log(1).last() == Some(&json!({"function": 5, "address": 0, "values": [0]})));
     gateway.await_more("cap", 5);
     assert!(gateway.samples.iter().all(|sample| sample.device != name("meter") || sample.taken < froze));

@@ -55,7 +55,7 @@ pub fn lapse(id: &str) -> Write {
 pub fn command(id: &str, output: &str, value: f64, asked_for: Duration, may_be_in_force: bool) -> Write {
     let hold = Some(Hold {
         asked_until: now() + asked_for,
-        lease: poletop_plan::Timing::USUAL.lease(),
+        taken: (now() + asked_for).saturating_sub(poletop_plan::Timing::USUAL.lease()),
         may_be_in_force,
         earlier: None,
         number: None,

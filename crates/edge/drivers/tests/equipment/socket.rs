@@ -65,7 +65,7 @@ fn clients_are_told_what_is_in_force_and_then_every_write_and_renewal() {
     clients.iter_mut().for_each(|client| assert_eq!(client.receive(), in_force));
     gateway.await_status("a limit", "written");
 
-    gateway.drivers.renew(&name("a"), &"limit".into(), expires + LONG);
+    gateway.drivers.renew(&name("a"), &"limit".into(), expires + LONG, None);
     gateway.drivers.write(Write { version: 2, ..rule("a", "limit", 4.0, Duration::ZERO) });
     gateway.drivers.write(Write { version: 2, source: Source::Lapse, ..rule("a", "limit", 1.5, Duration::ZERO) });
     for client in &mut clients {
@@ -100,7 +100,7 @@ fn a_lease_ends_on_time_though_the_gateway_is_late_and_no_renewal_brings_it_back
     let lapse = std::iter::repeat_with(|| client.receive()).find(|line| line["source"] != "rule").unwrap();
     assert_eq!(json!([lapse["source"], lapse["version"], lapse["value"]]), json!(["lapse", 2, 1.5]));
 
-    gateway.drivers.renew(&name("a"), &"limit".into(), now() + LONG);
+    gateway.drivers.renew(&name("a"), &"limit".into(), now() + LONG, None);
     until(|| gateway.drain().late_renewals == [2]);
     gateway.drivers.write(Write { source: Source::Lapse, value: short.failsafe().unwrap(), ..short });
     gateway.drivers.write(Write { version: 3, ..rule("a", "limit", 4.0, LONG) });
@@ -180,7 +180,7 @@ fn a_command_to_a_hold_output_is_sent_only_while_the_rules_give_it_and_is_never_
     gateway.await_status("a reactive", "unsupported");
     for (version, may_be_in_force) in [(2, true), (3, false)] {
         gateway.drivers.write(Write { version, ..command("a", "limit", 1.0, LONG, may_be_in_force) });
-        gateway.drivers.renew(&name("a"), &"limit".into(), now() + LONG * 2);
+        gateway.drivers.renew(&name("a"), &"limit".into(), now() + LONG * 2, None);
         let line = client.receive();
         assert_eq!((&line["version"], &line["new"]), (&json!(version), &json!(!may_be_in_force)));
     }
@@ -271,7 +271,7 @@ fn an_output_that_has_had_its_last_command_is_written_again_once_its_client_is_b
     let client = Client::offering(&folder, "d/a");
     gateway.drivers.write(command("a", "limit", 1.0, LONG, false));
     gateway.await_status("a limit", "written");
-    gateway.drivers.renew(&name("a"), &"limit".into(), now());
+    gateway.drivers.renew(&name("a"), &"limit".into(), now(), None);
     gateway.flush();
     drop(client);
     gateway.await_status("a limit", "unreachable");

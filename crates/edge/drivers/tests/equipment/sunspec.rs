@@ -124,7 +124,7 @@ fn a_value_whose_lease_ended_while_the_inverter_was_busy_is_never_written() {
     let gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
     gateway.drivers.write(rule("a", "limit", 4.0, LONG));
     until(|| line.state(1)["refused"] != 0);
-    gateway.drivers.renew(&name("a"), &"limit".into(), now());
+    gateway.drivers.renew(&name("a"), &"limit".into(), now(), None);
     let refused = line.state(1)["refused"].as_u64().unwrap();
     until(|| line.state(1)["refused"].as_u64().unwrap() >= refused + 2);
     line.set(1, "write_gap", json!(0));

@@ -126,7 +126,8 @@ impl Writer {
     pub fn move_the_end(&mut self, expires: Instant, out: &mut Outside) {
         if let Some(last) = &mut self.last {
             last.renew(expires);
-            self.tell(Action::Renew { device: self.device.clone(), output: self.name.clone(), expires }, out);
+            let taken = last.hold.map(|hold| hold.taken);
+            self.tell(Action::Renew { device: self.device.clone(), output: self.name.clone(), expires, taken }, out);
         }
     }
 
