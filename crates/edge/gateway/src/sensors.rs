@@ -353,6 +353,16 @@ impl Sensors {
         (stands || sensor.life != READING_LIFE).then(|| sensor.sampled.max(now - doubt))
     }
 
+    /// The clock has lost this much since those that came `before` then. No lease rests for long on any other from that time.
+    pub fn age_slow_samples(&mut self, before: Instant, lost: Duration) {
+        let is_slow = |it: &&mut Sensor| it.arrived <= before && it.expires() - it.sampled > SLOW_READING_LIFE;
+        for sensor in self.sensors.iter_mut().filter(|_| !lost.is_zero()).filter(is_slow) {
+            sensor.sampled = sensor.sampled - lost;
+            sensor.sample.iter_mut().for_each(|(taken, _)| *taken = *taken - lost);
+            self.edition += 1;
+        }
+    }
+
     /// Another gateway may have had later samples of this device since it `left`.
     pub fn forget_samples(&mut self, device: &DeviceName, left: Instant) {
         for (_, id) in self.ids.iter().filter(|((its, _), _)| its == device) {

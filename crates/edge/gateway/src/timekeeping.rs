@@ -3,9 +3,11 @@
 //! Any datagram of a host shows that, unless the host is on the same board. Only the other hosts can tell a gateway that
 //! such a one serves, so it keeps asking them.
 
+use std::time::Duration;
+
 use poletop_plan::NodeId;
 use poletop_protocol::message::Message;
-use poletop_protocol::timing::{RETRY, TICK};
+use poletop_protocol::timing::{PATIENCE, RETRY, TICK};
 
 use crate::{Gateway, Instant};
 
@@ -19,12 +21,14 @@ pub struct Timekeeping {
     compared: Instant,
     /// When those were last asked for the time.
     asked: Instant,
+    /// From when that loss is measured, and how much of it the samples have been aged by. Datagrams that have waited show only a part.
+    aged: (Instant, Duration),
 }
 
 impl Timekeeping {
     pub const NEW: Timekeeping = {
         let never = Instant::LONG_AGO;
-        Timekeeping { lost_before: never, warned: never, compared: never, asked: never }
+        Timekeeping { lost_before: never, warned: never, compared: never, asked: never, aged: (never, Duration::ZERO) }
     };
 
     /// Whether a reading from then that a host on this board has used may be older than it seems. Another board will tell.
@@ -39,6 +43,11 @@ impl Gateway {
         let now = self.out.now;
         if self.out.links.take_witness_of_lost_time().is_some_and(|peer| self.hosts.may_ask(peer)) {
             self.allow_for_lost_time();
+        }
+        let Timekeeping { lost_before, aged: (from, aged), .. } = &mut self.out.time;
+        if now - *lost_before < PATIENCE {
+            let lost = self.hosts.ids().map(|host| self.out.links.rise_of(host, *from)).fold(*aged, Duration::max);
+            self.devices.sensors.age_slow_samples(*from + PATIENCE / 2, lost - std::mem::replace(aged, lost));
         }
         // A controller pings a gateway only when it has lost time, or a peer has told it so, which may be lying.
         if let Some(host) = self.out.links.take_pinger().filter(|&peer| self.served_by() == Some(peer)) {
@@ -91,6 +100,9 @@ impl Gateway {
 
     /// The clock has stood still, so every answer so far is older than it seems.
     fn allow_for_lost_time(&mut self) {
+        if self.out.now - self.out.time.lost_before >= PATIENCE {
+            self.out.time.aged = (self.out.now - PATIENCE / 2, Duration::ZERO);
+        }
         self.out.time.lost_before = self.out.now;
         self.devices.outputs.void_grants(|_| true, self.out.now);
         self.devices.states.void_rates(self.out.now);

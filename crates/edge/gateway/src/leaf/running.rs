@@ -194,7 +194,7 @@ impl Running {
         }
         (self.stirred, self.served_at) = (Stirred::Not, out.now);
         self.is_held_back &= !is_new;
-        if answer.received.frame.oldest < out.time.lost_before {
+        if answer.received.frame.as_of() < out.time.lost_before {
             out.counters.late_answers += u64::from(is_new);
             return served;
         }
@@ -228,7 +228,7 @@ impl Running {
         let joined = self.computation.join(parent, out.now)?;
         let basis = self.computation.pass_down(joined, out);
         let (commands, parent) = (self.computation.commands(&basis), basis.joined.parent());
-        if commands.cut.oldest < out.time.lost_before {
+        if commands.cut.as_of() < out.time.lost_before {
             return Err(Unusable::Late);
         }
         // The site's answer fixes the whole cut, unless readings that it never saw have been added.

@@ -75,7 +75,8 @@ impl Links {
         rises.fold([Duration::ZERO; 2], |[most, next], rise| [most.max(rise), next.max(most.min(rise))])[1]
     }
 
-    fn rise_of(&self, peer: NodeId, since: Instant) -> Duration {
+    /// How far this peer's clock has been seen to gain on ours.
+    pub fn rise_of(&self, peer: NodeId, since: Instant) -> Duration {
         self.connection(peer).map(|connection| connection.clock.rise_seen_since(since, self.now)).unwrap_or_default()
     }
 }
