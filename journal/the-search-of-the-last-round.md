@@ -82,7 +82,7 @@ That run has this seed's grid, the usual lease, meters that report every 15 s un
 `measured` is of the whole cut, so the new plan waits until *every* slow meter has reported again, and the lease ends first. By reading, any deploy that gives a gateway a new device could do that. [The manual](../docs/time.md) says that `fresh` slows no deploy. **So the cure was left out, though no digest showed its cost.**
 
 A better one would send the true time of only those samples whose devices have just come. That changes the frames, and was not tried. It would still have to wait for the moved meter, or take the old gateway's sample along.
-The test is `known_issue_a_held_sample_of_a_sensor_that_changes_gateway_takes_no_output_back`.
+It has since been [cured](bugs/an-old-sample-acted-as-a-new-one.md).
 
 ### 301770205: the judge is wrong, and it is not corrected
 

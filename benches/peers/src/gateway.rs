@@ -139,7 +139,7 @@ impl Rival for Gateway {
             if let Some(last) = last.as_mut().filter(|last| (last.value, last.source) == (value, source)) {
                 last.lease = Some(lease);
                 let (device, output) = (last.device.clone(), last.output.clone());
-                self.actions.push_back(Action::Renew { device, output, expires: lease.expires });
+                self.actions.push_back(Action::Renew { device, output, expires: lease.expires, taken: None });
                 continue;
             }
             let write = Write {

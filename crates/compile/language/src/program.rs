@@ -181,7 +181,7 @@ impl Program {
     }
 
     /// For a `hold` output, or the commands of a state that is no timer, if it could depend on inputs whose `fresh` is longer than the
-    /// lease: the longest of those. It acts only once on each of their samples.
+    /// lease: the longest of those. Its rules that read them act only once on each of their samples.
     pub fn longest_wait_for_reports(&self, output: RelationId) -> Option<Duration> {
         let acts = match self.relations[output].role {
             Role::Commands { state } => !self.relations[state].is_timer(),

@@ -37,6 +37,7 @@ fn a_calm_gateway_fits_a_small_data_plan() {
         stage.0.sun = 0.1;
         let outcome = play(stage);
         outcome.assert_no_failsafe();
+        println!("{timing} {} B/s", bytes_a_second(&outcome));
         assert!(bytes_a_second(&outcome) <= most, "{timing} {}", bytes_a_second(&outcome));
     }
 }
@@ -52,7 +53,7 @@ fn a_busy_gateway_pays_one_exchange_and_one_write_for_each_pace() {
     assert!(bytes_a_second(&outcome) < 125.0, "{}", bytes_a_second(&outcome));
 }
 
-/// A droop has no comparison. The first swell is a leap, and the second is not, since there has just been one as large.
+/// A droop has no comparison. The second swell comes after a rest.
 #[test]
 fn a_leap_and_the_first_move_after_a_rest_wait_for_no_pace() {
     let rules = "limit(I, 5 * clamp((1.25 - V) / 0.05, 0, 1)) if inverter(I, B), bus(B, F, _), peak(F, V).";
@@ -63,6 +64,75 @@ fn a_leap_and_the_first_move_after_a_rest_wait_for_no_pace() {
     for inverter in outcome.inverters("feeder", "f1") {
         assert!(matches!(cuts(&outcome, inverter)[..], [4.0..4.4, 37.0..37.6]), "{:?}", cuts(&outcome, inverter));
     }
+}
+
+fn pin(stage: &mut Stage, bus: &str, at: f64, centre_pu: f64) {
+    let (buses, period) = (vec![bus.into()], seconds(1.0));
+    let pinned = PlantEvent::Oscillate { buses, centre_pu, amplitude_pu: 0.0, period, lasting: None };
+    stage.0.add(seconds(at), Happening::Plant(pinned));
+}
+
+/// One voltage ramps through the other at 14 s, and every limit follows it meanwhile.
+#[test]
+fn no_pace_holds_back_a_comparison() {
+    let both = r#"voltage("f1b5", A), voltage("f1b3", B)"#;
+    let tests = [
+        r#"mean(avg V) if voltage("f1b5", V). mean(avg V) if voltage("f1b3", V). over(1) if mean(V), V > 1.25."#.into(),
+        format!("over(1) if {both}, A * B > 1.5625."),
+        format!("over(1) if {both}, A / B > 1."),
+        r#"above(B, count) if voltage(B, V), bus(B, F, _), voltage(Other, W), bus(Other, F, _), W >= V.
+        over(1) if above("f1b5", 1)."#
+            .into(),
+    ];
+    for test in tests {
+        let rules =
+            r#"limit(I, 50 - 30 * V) if inverter(I, _), voltage("f1b5", V). limit(I, 0) if inverter(I, _), over(1)."#;
+        let mut stage = declaring("lease 60 s. pace 15 s.", village(&(test + rules), 16.0));
+        pin(&mut stage, "f1b3", 0.0, 1.25);
+        (0..=70).for_each(|step| pin(&mut stage, "f1b5", 0.2 * f64::from(step), 1.1105 + 0.002 * f64::from(step)));
+        let (text, outcome) = (stage.0.program.text.clone(), play(stage));
+        // Both are pinned by the first second.
+        let cuts = Vec::from_iter(cuts(&outcome, "f1i0").into_iter().filter(|&at| at > 1.0));
+        assert!(matches!(cuts[..], [14.0..15.0]), "{cuts:?} {text}");
+    }
+}
+
+/// The second has a timer on the feeder, so that its frames have the usual lease.
+#[test]
+fn no_pace_holds_back_a_large_step_that_follows_smaller_ones() {
+    for timer in ["", "limit(I, 0) if hot(I) for 1 min."] {
+        let rules = "limit(I, 5 * clamp((1.3 - V) / 0.2, 0, 1)) if inverter(I, B), bus(B, F, _), peak(F, V).";
+        let mut stage = declaring("lease 60 s. pace 15 s.", village(&format!("{rules}{timer}"), 12.0));
+        [(4.0, 1.15), (6.0, 1.2), (8.0, 1.3)].into_iter().for_each(|(at, pu)| pin(&mut stage, "f1b5", at, pu));
+        let outcome = play(stage);
+        assert!(matches!(cuts(&outcome, "f1i0")[..], [8.0..8.6]), "{timer} {:?}", cuts(&outcome, "f1i0"));
+    }
+}
+
+/// When the last inverter of the feeder had the stop, or the fail-safe that stands for it.
+fn stopped(stage: Stage, at: f64) -> f64 {
+    let outcome = play(stage.impose(at, poletop_scenario::Override::stop()));
+    let first_zero = |inverter| outcome.writes("limit", inverter).find(|it| it.value.to_f64() == 0.0).map(|it| it.at);
+    let times = outcome.inverters("feeder", "f1").into_iter().map(first_zero);
+    times.map(|it| it.map_or(f64::INFINITY, |it| outcome.seconds(it) - at)).fold(0.0, f64::max)
+}
+
+/// Whenever its keepalives were due, the outage has swallowed one.
+#[test]
+fn a_stop_waits_for_no_keepalive_after_an_outage_has_closed_a_nat() {
+    let stage = with_fault(declaring("lease 1 h.", village(CUT_IF_HOT, 44.0)), 5.0, CUT, 33.0);
+    let took = stopped(stage, 39.0);
+    assert!(took < 1.5, "{took} s");
+}
+
+#[test]
+fn a_stop_waits_for_no_keepalive_after_every_host_has_lost_its_disk() {
+    let stage = declaring("lease 1 h.", village(CUT_IF_HOT, 20.0));
+    let (hosts, keepers) = (stage.hosts_of("bus/f1b5"), stage.keepers());
+    let (kept, wiped): (Vec<_>, Vec<_>) = hosts.into_iter().partition(|it| keepers.contains(it));
+    let stage = stage.fault(8.0, Fault::Kill { disk: poletop_scenario::Disk::Empty }, named(&wiped), 0.5);
+    let took = stopped(stage.fault(8.0, CUT, named(&kept), 20.0), 13.0);
+    assert!(took < 2.0, "{took} s, with {kept:?} cut off");
 }
 
 #[test]

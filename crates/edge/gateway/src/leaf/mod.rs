@@ -304,7 +304,11 @@ impl Leaf {
     }
 
     fn ask_for_what_is_awaited(&mut self, outputs: &Outputs, out: &mut Outside) {
-        if let Some(after) = outputs.awaited().filter(|_| self.newest().charge.has_rare_answers()) {
+        // A gateway with a slow meter sends on each measurement, and not on the beat.
+        let has_slow_meters = self.edge.answer().is_some_and(|it| it.frame.as_of() > it.frame.oldest);
+        let is_far_off =
+            self.newest().charge.has_rare_answers() || has_slow_meters && self.reading().any(|it| it.is_held_back);
+        if let Some(after) = outputs.awaited().filter(|_| is_far_off) {
             self.edge.await_readings(after, &out.links);
         }
         for (from, after) in self.awaits().map(|after| (after - WARNING, after)).into_iter().chain(self.doubt) {

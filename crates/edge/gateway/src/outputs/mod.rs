@@ -34,7 +34,7 @@ use held::Held;
 use leftovers::Dropping;
 use poletop_number::Number;
 use poletop_plan::overrides::Override;
-use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, ProgramName, Revision, Timing};
+use poletop_plan::{Command, DeviceName, Dropped, NodeId, Output, OutputKind, ProgramName, Revision};
 use poletop_protocol::history::Control;
 use poletop_protocol::report::{HeldBack, Obeyed};
 use poletop_protocol::timing::PATIENCE;
@@ -142,7 +142,6 @@ pub struct Basis {
     pub expires: Instant,
     /// As [`Grant::answered`].
     pub answered: Instant,
-    timing: Timing,
 }
 
 impl Outputs {
@@ -315,7 +314,6 @@ impl Port {
             missing_when_whole: 0,
             expires: added + PATIENCE,
             answered: added,
-            timing: Timing::USUAL,
         };
         Port {
             writer: Writer::new(device.clone(), name.clone(), number),

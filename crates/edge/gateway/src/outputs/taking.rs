@@ -140,7 +140,6 @@ impl Port {
             missing_when_whole,
             expires: grant.expires,
             answered: grant.answered,
-            timing: grant.timing,
         };
         self.waiting_since = None;
         // The answer in force is offered again after each that is refused, and must not hide why that was.

@@ -1,8 +1,8 @@
 //! Keeps a gateway within reach of its controllers while it has nothing to say.
 //!
 //! A NAT lets a controller in only for a while after the gateway last sent to it. So the gateway sends a keepalive, which says
-//! when the next will come. A controller that misses one asks for it, before the NAT forgets. An outage outlasts that. So of the keepalives
-//! that a calm gateway sends together, one asks for a reply, and if none comes it tries all its hosts until one is heard.
+//! when the next will come. A controller that misses one asks for it, before the NAT forgets. An outage outlasts that. So a gateway that has
+//! heard nobody for most of a period asks for a reply, and if none comes it tries all its hosts until one is heard.
 //!
 //! What the gateway knows of a controller's clock fades by a thousandth of the time since it last heard it, and its frames then look
 //! that much older. So a controller that has long been unheard is pinged too.
@@ -90,7 +90,7 @@ impl Links {
             return due(sent);
         }
         self.send(peer, terms.message());
-        let is_in_doubt = |peer: &Peer| peer.connection.as_ref().is_none_or(|it| now - it.heard >= PATIENCE);
+        let is_in_doubt = |peer: &Peer| peer.connection.as_ref().is_none_or(|it| now - it.heard >= keepalive * 3 / 4);
         let asks = !keepalive.is_zero() && self.lease > PATIENCE && self.unanswered.is_none();
         let asks = asks && self.peers.values().all(is_in_doubt);
         if asks {
