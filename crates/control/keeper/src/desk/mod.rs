@@ -244,6 +244,7 @@ impl Keeper {
         Job {
             task,
             overrides: if may_deploy { self.outlines_of_overrides() } else { Vec::new() },
+            is_beside: false,
             has_a_stop: self.knows_of_a_stop(),
             unix_s: self.clock.wall.as_secs(),
             history,

@@ -2,12 +2,12 @@
 //!
 //! Operators take turns, and each has places of their own. So none can hold up another's change, such as their revocation.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use poletop_controller::Instant;
 
 use super::Desk;
-use crate::{Action, Answer, Keeper, Record, Request, Ticket};
+use crate::{Action, Answer, Change, Keeper, Record, Request, Ticket};
 
 pub type Asked = (Ticket, Request);
 
@@ -20,12 +20,27 @@ pub struct Requests {
     pub histories: BTreeMap<Ticket, (String, Vec<Record>)>,
     /// The operators whose requests have been taken, the most recent last.
     served: Vec<String>,
+    /// The ids of limited keys' deploys that have compiled once, beside the other changes.
+    tried: BTreeSet<String>,
 }
 
 impl Requests {
     /// They go before all that have come since.
     pub fn put_back(&mut self, batch: Vec<Asked>) {
         batch.into_iter().rev().for_each(|asked| self.waiting.push_front(asked));
+    }
+
+    /// It has passed its trial, and is judged in its turn.
+    pub fn admit(&mut self, asked: Asked) {
+        self.tried.retain(|id| self.waiting.iter().any(|(_, it)| it.id == *id));
+        self.tried.insert(asked.1.id.clone());
+        self.put_back(vec![asked]);
+    }
+
+    /// Whether it is for the compiler of shadows, which no other change waits for.
+    fn goes_beside(&self, request: &Request) -> bool {
+        let is_a_limited_deploy = request.remit.is_some() && matches!(request.change, Change::Deploy { .. });
+        request.change.is_shadow() || is_a_limited_deploy && !self.tried.contains(&request.id)
     }
 
     /// Where the next of the `eligible` is: the oldest of the operator whose last turn is longest ago.
@@ -85,13 +100,13 @@ impl Keeper {
         let is_copy = |id: &str| self.is_logged(id) || batch.iter().any(|(_, first)| first.id == id);
         let Desk { requests, turns, .. } = &self.desk;
         let must_wait = |it: &Request| turns.holds_back(it) || self.awaits_records(it);
-        let next = requests.next(|it| !it.change.is_shadow() && !is_copy(&it.id) && !must_wait(it));
+        let next = requests.next(|it| !requests.goes_beside(it) && !is_copy(&it.id) && !must_wait(it));
         let next = next.filter(|&at| fits(self, &self.desk.requests.waiting[at].1))?;
         self.desk.requests.take(next)
     }
 
     pub(super) fn take_shadow_request(&mut self) -> Option<Asked> {
-        let next = self.desk.requests.next(|it| it.change.is_shadow() && !self.is_logged(&it.id))?;
+        let next = self.desk.requests.next(|it| self.desk.requests.goes_beside(it) && !self.is_logged(&it.id))?;
         self.desk.requests.take(next)
     }
 

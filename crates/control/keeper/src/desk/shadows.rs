@@ -3,6 +3,8 @@
 //! A shadow changes no plan, so nothing depends on the outcome until it is saved. It is judged on the grid and facts of
 //! the moment when its compile began. They may have changed by the time it is saved, as they may at any time after;
 //! `promote` compiles it again.
+//!
+//! A limited key's deploy is first tried in the same way, so that one which is refused holds nobody up, however long it takes.
 
 use poletop_controller::Instant;
 
@@ -27,7 +29,7 @@ impl Keeper {
         let result = self.objection(&request).map(Err);
         if result.is_none() {
             let mut job = self.job(Task::Changes(vec![request.clone()]));
-            job.sealed = Default::default();
+            (job.sealed, job.is_beside) = (Default::default(), true);
             self.actions.push_back(Action::Compile(job));
         }
         self.desk.shadow = Some(ShadowJob { asked: Some((ticket, request)), began: self.now, result });
@@ -46,6 +48,10 @@ impl Keeper {
         }
         if let Some(reason) = self.objection(&request) {
             result = Err(reason);
+        }
+        if result.is_ok() && !request.change.is_shadow() {
+            self.desk.requests.admit((ticket, request));
+            return true;
         }
         if let Ok(product) = &mut result {
             product.keepers.clone_from(&self.ahead().content.keepers);

@@ -80,6 +80,7 @@ pub struct Job {
     /// Those that a deploy could give more devices.
     pub(crate) overrides: Vec<Outline>,
     pub(crate) has_a_stop: bool,
+    pub(crate) is_beside: bool,
 }
 
 /// What is kept from one job to the next, so that each does only what its change calls for.
@@ -186,7 +187,7 @@ impl Job {
 
     /// Such a job may run beside one other, and must not delay it.
     pub fn is_of_a_shadow(&self) -> bool {
-        matches!(&self.task, Task::Changes(changes) if changes.iter().any(|request| request.change.is_shadow()))
+        self.is_beside
     }
 
     pub fn work(&self) -> Work {

@@ -322,10 +322,15 @@ impl Content {
     fn add(&mut self, deploy: Deploy) {
         self.deploys.push(deploy);
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
-        while self.deploys_but_for_patches().count() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
+        while models(&self.deploys).len() > MODELS_KEPT {
             self.deploys.remove(0);
         }
-        self.programs.trim(self.deploys[0].revision);
+        let oldest = self.deploys_but_for_patches().nth(DEPLOYS_KEPT - 1).unwrap_or(&self.deploys[0]).revision;
+        // Several programs do not use up the grid model's rollback, as they do not each other's.
+        let of_the_grid = self.deploys_but_for_patches().filter(|it| it.is_of_the_grid).nth(1).map(|it| it.revision);
+        let first = of_the_grid.filter(|_| self.programs.in_force().count() > 1).unwrap_or(oldest);
+        self.deploys.retain(|it| it.revision >= oldest || it.revision >= first && it.is_of_the_grid);
+        self.programs.trim(oldest);
         let used = models(&self.deploys);
         self.models.retain(|hash, _| used.contains(hash));
     }

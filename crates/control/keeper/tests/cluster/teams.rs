@@ -542,3 +542,12 @@ fn a_fact_that_only_the_faulty_program_reads_is_refused() {
     cluster.save(deploy("frail.rules", &(text("market", 4) + " limit(I, 1 / Kw) if market_cap(I, Kw).")));
     cluster.assert_refuses(put("market_cap inverter=f1i0 kw=0"), "frail.rules");
 }
+
+#[test]
+fn a_programs_deploys_do_not_use_up_the_grids_rollback() {
+    let mut cluster = Cluster::of_three_teams();
+    cluster.save(another_grid());
+    (0..40).for_each(|kw| _ = cluster.save(edition("market", kw)));
+    cluster.save(Change::rollback_of(None, true, None));
+    assert!(!cluster.has_a_note());
+}
