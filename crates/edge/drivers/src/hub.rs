@@ -98,7 +98,9 @@ impl Hub {
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<Command>) {
         let (saving, serving) = (self.removals.clone(), self.removals.clone());
+        let pacing = saving.roster.clone();
         spawn_local(async move { saving.roster.keep_saved().await });
+        spawn_local(async move { pacing.pace_the_leases().await });
         spawn_local(async move { serving.serve().await });
         while let Some(command) = inbox.recv().await {
             self.leaving.retain(|unit| !unit.task.0.is_finished());
@@ -151,6 +153,7 @@ impl Hub {
                     let safe = Vec::from_iter(present.filter(|unit| self.ledger.is_left_safe(&unit.device)));
                     removals.roster.remove(|listed| safe.iter().any(|unit| unit.succeeds(listed)));
                     spawn_local(async move {
+                        removals.roster.hurry();
                         until(|| !removals.roster.is_behind()).await;
                         let _ = done.send(());
                     });

@@ -1,5 +1,6 @@
 //! What all drivers share: the newest write to each output, its status, and the way back to the gateway.
 
+mod bequests;
 mod telling;
 
 use std::cell::RefCell;
@@ -33,8 +34,9 @@ pub struct Ledger {
     bounds: RefCell<BTreeMap<OutputName, Allowed>>,
     /// What is known of those that have yet to be written.
     unwritten: RefCell<BTreeMap<OutputName, Findings>>,
-    /// As the gateway was last told.
+    /// As the gateway was last told, but for the devices that have lost the leases which they were left.
     own_timers: RefCell<BTreeMap<DeviceName, OwnTimer>>,
+    unleased: RefCell<std::collections::BTreeSet<DeviceName>>,
     samples: Sender<Vec<Sample>>,
     statuses: UnboundedSender<Event>,
     wake: Box<dyn Fn()>,
@@ -93,8 +95,8 @@ impl Entry {
 
 impl Ledger {
     pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
-        let (roster, outputs, bounds, unwritten, own_timers) = Default::default();
-        Ledger { roster, outputs, bounds, unwritten, own_timers, samples, statuses, wake }
+        let (roster, outputs, bounds, unwritten, own_timers, unleased) = Default::default();
+        Ledger { roster, outputs, bounds, unwritten, own_timers, unleased, samples, statuses, wake }
     }
 
     /// One whose samples and statuses go nowhere.
@@ -260,6 +262,9 @@ impl Ledger {
 
     /// A Modbus driver says this again after each poll that finds nothing to put right.
     pub fn note_arrival(&self, name: &OutputName) {
+        if !self.has_arrived(name) {
+            self.note_lease(name);
+        }
         self.learn(name, |entry| _ = entry.arrived.get_or_insert_with(now));
         self.end_if_confirmed(name, CONFIRMATION);
     }

@@ -18,10 +18,14 @@ use tokio::sync::Notify;
 
 use crate::config::{Entry, Unit};
 use crate::identity::{Accepted, Stranger};
+use crate::interface::OutputName;
 
 const FILE: &str = "equipment.toml";
 const FORMAT: u32 = 1;
 const SAVE_AGAIN: Duration = Duration::from_secs(2);
+
+/// For each output that has had a long lease: about its value, and by how much that may be off.
+type Leases = BTreeMap<String, (f64, f64)>;
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Stored {
@@ -35,6 +39,8 @@ struct Stored {
     /// Those of the socket's devices.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     offered: BTreeMap<String, String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    leases: Leases,
     #[serde(default)]
     equipment: Vec<Entry>,
 }
@@ -52,6 +58,10 @@ pub struct Roster {
     identities: RefCell<BTreeMap<String, String>>,
     offered: RefCell<BTreeMap<String, String>>,
     accepted: RefCell<Accepted>,
+    leases: RefCell<Leases>,
+    /// Those of the last start, until this one has written their outputs.
+    bequests: RefCell<Leases>,
+    lease_changed: Notify,
     /// Whether the file lacks a change, and has not yet been tried with it.
     is_behind: Cell<bool>,
     changed: Notify,
@@ -185,6 +195,43 @@ impl Roster {
         }
     }
 
+    /// The output has been written this value, with that slack, under a long lease or else under a short one.
+    pub fn note_lease(&self, (device, output): &OutputName, lease: Option<(f64, f64)>) {
+        if lease.is_none() && self.bequests.borrow().is_empty() {
+            return;
+        }
+        let (key, mut leases) = (format!("{device} {output}"), self.leases.borrow_mut());
+        self.bequests.borrow_mut().remove(&key);
+        let is_near = |value: f64| leases.get(&key).is_some_and(|(noted, slack)| (value - noted).abs() <= slack / 2.0);
+        if let Some(lease) = lease.filter(|&(value, _)| !is_near(value)) {
+            leases.insert(key, lease);
+            self.is_behind.set(self.path.is_some());
+            self.lease_changed.notify_one();
+        }
+    }
+
+    pub fn was_left_another(&self, (device, output): &OutputName, held: f64) -> bool {
+        let bequests = Some(self.bequests.borrow()).filter(|all| !all.is_empty());
+        let left = bequests.and_then(|all| all.get(&format!("{device} {output}")).copied());
+        left.is_some_and(|(value, slack)| (held - value).abs() > slack)
+    }
+
+    /// Values may change all the time, so those are saved only now and then.
+    pub async fn pace_the_leases(&self) {
+        loop {
+            self.lease_changed.notified().await;
+            self.note_change();
+            tokio::time::sleep(SAVE_AGAIN).await;
+        }
+    }
+
+    /// Saves even those now.
+    pub fn hurry(&self) {
+        if self.is_behind() {
+            self.changed.notify_one();
+        }
+    }
+
     fn note_change(&self) {
         self.is_behind.set(self.path.is_some());
         self.changed.notify_one();
@@ -198,7 +245,15 @@ impl Roster {
         let (shows_its_timer, left) = (self.shows_its_timer.borrow().clone(), self.left.borrow().clone());
         let equipment = self.units.borrow().iter().map(|unit| unit.entry.clone()).collect();
         let (identities, offered) = (self.identities.borrow().clone(), self.offered.borrow().clone());
-        Stored { format: FORMAT, shows_its_timer, left, identities, offered, equipment }
+        Stored {
+            format: FORMAT,
+            shows_its_timer,
+            left,
+            identities,
+            offered,
+            leases: self.leases.borrow().clone(),
+            equipment,
+        }
     }
 
     /// Saves each change on another thread, so that no device waits for the disk.
@@ -236,7 +291,17 @@ fn read(path: &Path, folder: &Path) -> Result<Roster> {
     let units: Vec<_> = stored.equipment.iter().map(|entry| entry.unit(folder)).collect::<Result<_>>()?;
     let (shows_its_timer, left) = (stored.shows_its_timer.into(), stored.left.into());
     let (identities, offered) = (stored.identities.into(), stored.offered.into());
-    Ok(Roster { units: units.into(), shows_its_timer, left, identities, offered, ..Roster::default() })
+    let (leases, bequests) = (stored.leases.clone().into(), stored.leases.into());
+    Ok(Roster {
+        units: units.into(),
+        shows_its_timer,
+        left,
+        identities,
+        offered,
+        leases,
+        bequests,
+        ..Roster::default()
+    })
 }
 
 /// After a power cut the file is the old one or the new one.

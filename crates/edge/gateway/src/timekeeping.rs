@@ -58,6 +58,11 @@ impl Gateway {
         }
     }
 
+    /// Whether its clock has stood still since it was last given the calendar, which it carries on by that clock.
+    pub fn has_an_old_calendar(&self) -> bool {
+        self.devices.sensors.calendar.is_some_and(|it| it.at < self.out.time.lost_before)
+    }
+
     /// For a driver that must know whether the gateway is still in touch.
     pub fn ping_hosts(&mut self, now: Instant) {
         self.set_time(now);

@@ -100,6 +100,9 @@ impl Ledger {
 
     /// The output was looked at no earlier than `at`.
     pub fn note_sight(&self, name: &OutputName, sight: Sight, at: Duration) {
+        if let Sight::Holds(held) = sight {
+            self.check_the_bequest(name, held);
+        }
         self.learn(name, |entry| entry.findings.witness.sight = (sight, at));
     }
 
@@ -191,7 +194,7 @@ impl Ledger {
         if told.get(device) != timer.as_ref() {
             told.remove(device);
             told.extend(timer.clone().map(|timer| (device.clone(), timer)));
-            self.report(Event::OwnTimer(device.clone(), timer));
+            self.report(Event::OwnTimer(device.clone(), timer.filter(|_| !self.unleased.borrow().contains(device))));
         }
     }
 

@@ -20,6 +20,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::sync::Notify;
 
 use super::backlog::Backlog;
+use super::commands;
 use super::holding::{Holding, PATIENCE, is_below};
 use super::protocol::ToClient;
 use super::unread::is_any_unread;
@@ -250,11 +251,13 @@ impl Client {
         }
     }
 
-    /// Tells it what is already in force.
+    /// Tells it what is already in force, and any command that no client has had.
     fn introduce(&self, outputs: Vec<OutputName>) {
         for output in outputs {
             if let Some(write) = self.ledger.newest(&output) {
-                self.state.borrow_mut().known.insert(output.clone(), (write, false));
+                if write.hold.is_none() || self.ledger.has_arrived(&output) {
+                    self.state.borrow_mut().known.insert(output.clone(), (write, false));
+                }
                 self.announce(&output);
             }
         }
@@ -394,6 +397,10 @@ impl Client {
             }
             return Ok(true);
         }
+        let is_to_record = !has_arrived && state.accepts(output) && write.hold.is_some_and(|it| it.number.is_some());
+        let is_new =
+            if is_to_record { commands::is_new(&self.ledger, output, &write) } else { Some(!write.may_be_in_force()) };
+        let Some(is_new) = is_new else { return Ok(true) };
         // A write that differs only in when it expires is a renewal.
         let is_same = |known: &Write| known.clone().map_expiry(drop) == write.clone().map_expiry(drop);
         // A new revision or override gives a value a new version though it has not moved.
@@ -408,7 +415,7 @@ impl Client {
             Some((known, true)) if !known.has_expired(now()) => Some(ToClient::renew(&write)),
             Some(_) => Some(ToClient::write(&write, false)),
             None if state.known.get(output).is_some_and(still_holds_it) => Some(ToClient::write(&write, false)),
-            None => Some(ToClient::write(&write, !write.may_be_in_force())),
+            None => Some(ToClient::write(&write, is_new)),
         };
         if let Some(message) = message {
             let (is_a_write, mut line) = (!matches!(message, ToClient::Renew { .. }), message.to_line());
@@ -421,6 +428,9 @@ impl Client {
             if state.accepts(output) {
                 self.note_line(state, output, is_a_write.then_some((&write, began)));
             }
+        }
+        if is_to_record {
+            commands::note_sent(&self.ledger, output, &write);
         }
         if let Some(deadline) = write.deadline() {
             self.wake_by(state, deadline);

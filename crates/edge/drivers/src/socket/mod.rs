@@ -3,6 +3,7 @@
 mod address;
 mod backlog;
 mod client;
+mod commands;
 mod holding;
 mod protocol;
 mod unread;

@@ -9,6 +9,7 @@ use poletop_drivers::{Source, Write, now};
 use poletop_plan::Revision;
 use poletop_plan::evidence::Standing::{Acknowledged, Contradicted, Seen, Sent};
 use poletop_plan::overrides::Allowed;
+use poletop_plan::write::{Delivery, Sending};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -49,6 +50,31 @@ impl Client {
 
 fn readings(device: &str, taken: f64, kw: f64) -> Value {
     json!({"type": "readings", "taken": taken, "readings": [{"device": device, "input": "power", "values": {"kw": kw}}]})
+}
+
+#[test]
+fn a_numbered_command_is_recorded_and_is_new_only_to_the_first_client_that_has_it() {
+    let numbered = |may_be_in_force, earlier: Option<Delivery>| {
+        let mut write = command("a", "limit", 1.0, LONG, may_be_in_force);
+        let earlier = earlier.map(|delivery| Sending { delivery, place: None });
+        write.hold.iter_mut().for_each(|hold| (hold.number, hold.earlier) = (Some(write.value), earlier));
+        write
+    };
+    for (write, is_new, told) in [
+        (numbered(false, None), true, "limit Acknowledged"),
+        (numbered(true, Some(Delivery::Failed)), true, "limit Acknowledged"),
+        (numbered(true, None), false, "limit Acknowledged"),
+        (numbered(true, Some(Delivery::Unknown)), false, "limit Unknown"),
+    ] {
+        let (folder, mut gateway) = start();
+        gateway.drivers.write(write);
+        gateway.await_status("a limit", "unreachable");
+        let mut client = Client::offering(&folder, "d/a");
+        gateway.await_status("a limit", "written");
+        assert_eq!(client.receive()["new"], is_new);
+        assert_eq!(gateway.drain().deliveries, &["limit Pending", told][usize::from(!is_new)..]);
+        assert_eq!(Client::offering(&folder, "d/a").receive()["new"], false);
+    }
 }
 
 #[test]

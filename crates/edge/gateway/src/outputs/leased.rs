@@ -149,6 +149,10 @@ impl Port {
         match self.last() {
             // No answer will come.
             _ if self.dropping.is_some() && self.lacks_as_dropped(failsafe) => Instant::LONG_AGO,
+            // The lease that runs may have a fail-safe which no longer holds.
+            Some(last) if self.dropping.is_some() && last.revision < self.floor && last.source != Source::Lapse => {
+                self.basis.expires
+            }
             _ if self.dropping.is_some() => Instant::NEVER,
             None => self.basis.expires,
             // It was written while the output was declared `hold`.

@@ -220,6 +220,10 @@ impl States {
                 let row = keeping.rows.find(&state.device, &state.name);
                 state
                     .set(&row.and_then(|row| in_order_of(&state.spec, &row.columns)).unwrap_or_else(|| state.starts()));
+                // No report can have made it jump, so even one from before this start may.
+                if row.is_none_or(|row| !row.stamp.is_set()) {
+                    state.acted = Instant::LONG_AGO;
+                }
                 if row.is_none() {
                     keeping.rows.begin(&state.device, &state.name, state.to_columns(), *assigned);
                 }

@@ -7,10 +7,11 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use poletop_plan::kept::SavedState;
-use poletop_plan::{DeviceName, Input, Revision};
+use poletop_plan::{DeviceName, Input, Revision, SealedAssignment};
 
 use super::timer::Blind;
 use super::{State, States};
+use crate::Saved;
 use crate::kept_rows::Columns;
 use crate::outside::Outside;
 
@@ -61,17 +62,19 @@ impl States {
         self.keeping.write(out);
     }
 
-    /// The disk is of an earlier release, which listed the ended timers apart. Its assignment has been followed.
+    /// The disk's assignment has been followed. Release 0.6.0 listed the ended timers apart. Earlier ones did not say, so each is taken
+    /// to have ended until its first dip, since a cut that is early is the safer error.
     pub fn take_former_ends(&mut self, out: &mut Outside) {
-        if out.disk.saved().former_ends.is_empty() {
+        let Saved { assignment, former_ends, .. } = out.disk.saved();
+        let is_unsaid = assignment.as_ref().is_some_and(SealedAssignment::is_of_an_earlier_release);
+        if former_ends.is_empty() && !is_unsaid {
             return;
         }
-        for (device, name) in &out.disk.saved().former_ends {
-            if let Some(state) = self.states.find_mut(device, |state| state.outlasts_faults() && state.name == *name) {
-                self.keeping.rows.set(device, name, state.row_of_its_end(true), self.assigned);
-                state.timer.blind = Some(Blind::HadEnded);
-                self.edition += 1;
-            }
+        let had_ended = |it: &State| is_unsaid || former_ends.contains(&(it.device.clone(), it.name.clone()));
+        for state in self.states.iter_mut().filter(|state| state.outlasts_faults() && had_ended(state)) {
+            self.keeping.rows.set(&state.device, &state.name, state.row_of_its_end(true), self.assigned);
+            state.timer.blind = Some(Blind::HadEnded);
+            self.edition += 1;
         }
         self.keeping.write(out);
         out.disk.hint(|saved| saved.former_ends.clear());

@@ -125,3 +125,19 @@ fn known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends
     });
     poletop_known::Issue { measure: "ticks until its lease ends", right: 1.0, worst: 10.0 }.counts(ticks.unwrap());
 }
+
+#[test]
+fn a_calendar_from_before_the_clock_stood_still_is_asked_for_again() {
+    let mut rig = Rig::new(crate::host::Plan::new(1, [crate::host::leased("limit", 0.0)]));
+    let tell = |rig: &mut Rig| {
+        rig.gateway.handle_calendar(Some(poletop_gateway::Calendar { at: rig.now, local_ms: 0, unix_ms: 0 }));
+        rig.wait(ms(100));
+        rig.answer(0, [set(5.0)]);
+        assert!(!rig.gateway.has_an_old_calendar());
+    };
+    tell(&mut rig);
+    rig.pause_with_its_clock(ms(5_000));
+    rig.answer(0, [set(5.0)]);
+    assert!(rig.gateway.has_an_old_calendar());
+    tell(&mut rig);
+}
