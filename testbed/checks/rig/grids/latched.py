@@ -1,5 +1,6 @@
 """An inverter with a `kept` latch, which its power trips and resets."""
 
+from shutil import rmtree
 from time import sleep
 
 from ..cluster import Cluster
@@ -52,6 +53,8 @@ class Latched(Cluster):
             self.wipe("bus/a")
             # Its hosts would remember its rows.
             self.kill(*self.poles)
+            for pole in self.poles:
+                rmtree(self.disk(pole).path / "records", ignore_errors=True)
             self.start(*self.poles)
         self.lose_every_keeper()
         self.start("bus/a")
