@@ -41,7 +41,11 @@ class Equipment(SocketClient):
         kind, last = message["type"], self.writes[-1] if self.writes else None
         if message.get("output") == "highs":
             return
-        if kind == "write" and message["version"] == 0:
+        if kind == "ended":
+            if last and last.source == "rule":
+                fields = {"value": last.failsafe, "failsafe": last.failsafe, "revision": last.revision}
+                self.writes.append(Write(at=now(), leases=last.leases[-1:], source="lapse", version=last.version, **fields))
+        elif kind == "write" and message["version"] == 0:
             # From a gateway that has started and has no permit yet. It stands for the lapse that the last start owed.
             # It is taken whatever its revision, as a Modbus device would.
             if last and (last.source, last.value) != ("lapse", message["value"]):

@@ -109,6 +109,12 @@ class Equipment(SocketClient, Record):
 
     def hear(self, text: str, link: socket.socket) -> None:
         line = json.loads(text)
+        if line["type"] == "ended":
+            # It is noted as the lapse that the client then applies.
+            last = self.last(line["device"], line["output"])
+            value = line["failsafe"] if last.get("failsafe") is None else last["failsafe"]
+            line = {"revision": 0, "host": self.gateway} | last | line
+            line.update(type="write", value=value, failsafe=value, source="lapse", version=0, expires=now(), new=False)
         if line["type"] == "write":
             line.update(at=now(), gateway=self.gateway)
             self.note(line)

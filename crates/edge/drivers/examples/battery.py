@@ -44,6 +44,8 @@ def serve(link, device, battery, write):
                     continue  # The fail-safe of a gateway whose disk is old.
                 if message["type"] in ("write", "renew"):
                     write.update(message)
+                elif message["type"] == "ended":
+                    write.update(source="lapse", value=write.setdefault("failsafe", message["failsafe"]))
                 elif message["type"] != "hello":
                     print(message, file=sys.stderr)
         obey(battery, write)

@@ -75,6 +75,8 @@ pub const LEFT: &str = "it holds another value, which its gateway leaves until i
 pub struct Spared {
     pub lower: bool,
     pub unleased: bool,
+    /// Any that is not read back, at a client of the socket. That has the fail-safe of its last write, which may be newer.
+    pub unknown: bool,
 }
 
 impl Entry {

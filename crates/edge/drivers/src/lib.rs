@@ -146,12 +146,13 @@ impl Drivers {
 
     /// The same, for an unnumbered fail-safe that is not to be sent while the device is read to have a lower value.
     pub fn write_unless_higher(&self, write: Write) {
-        self.send(Command::WriteUnless(write, Spared { lower: true, unleased: false }));
+        self.send(Command::WriteUnless(write, Spared { lower: true, unleased: false, unknown: false }));
     }
 
     /// The same, for one that is not to be sent if the device's timer shows that it has no value whose lease has ended.
     pub fn end_lease(&self, write: Write, may_raise: bool) {
-        self.send(Command::WriteUnless(write, Spared { lower: !may_raise, unleased: true }));
+        let lower = !may_raise && *write.output == *poletop_plan::vocabulary::LIMIT;
+        self.send(Command::WriteUnless(write, Spared { lower, unleased: true, unknown: !may_raise }));
     }
 
     /// What overrides allow the output. No value is rounded to beyond that, and no removed equipment is sent one that is.

@@ -100,3 +100,5 @@ class Client(SocketClient):
             send(link, type="status", status="written", **{key: line[key] for key in ("device", "output", "value")})
         elif line["type"] == "renew" and (writes := self.of(line["device"], line["output"])):
             writes[-1].expires = line["expires"]
+        elif line["type"] == "ended" and (writes := self.of(line["device"], line["output"])) and writes[-1].expires:
+            writes[-1].expires = min(writes[-1].expires, now())

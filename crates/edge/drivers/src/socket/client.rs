@@ -14,6 +14,7 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::evidence::Taken;
+use poletop_plan::overrides::{Allowed, LIMIT};
 use socket2::Socket;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -38,6 +39,7 @@ const MOST_UNREAD: u8 = 8;
 /// Nothing tells when a client reads, so that is looked for, at first soon.
 const GLANCES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
 const NOT_READING: &str = "its client is not reading";
+const ENDED: &str = "its client keeps the fail-safe that it had, until the gateway has caught up";
 
 pub struct Client {
     pub socket: AsyncFd<Socket>,
@@ -239,6 +241,14 @@ impl Client {
         true
     }
 
+    /// Whether the newest write is an old disk's for all that is known, and is neither sure to tighten nor what an override needs.
+    fn only_ends_a_lease(&self, state: &State, output: &OutputName) -> bool {
+        self.ledger.spared(output).is_some_and(|(spared, value)| {
+            let tightens = spared.lower && (value <= Number::ZERO || state.last_read.contains_key(output));
+            spared.unknown && !tightens && self.ledger.allowed(output) == Allowed::ANYTHING
+        })
+    }
+
     fn wanted(&self, output: &OutputName) -> Option<Number> {
         let is_kept = |write: &Write| !write.is_left_alone(now()) && !self.ledger.is_resting(output);
         self.ledger.newest(output).filter(is_kept).map(|write| write.value_at(now()))
@@ -384,6 +394,14 @@ impl Client {
             return Ok(true);
         }
         if !has_arrived && state.accepts(output) && self.withholds(state, output) {
+            return Ok(true);
+        }
+        if !has_arrived && state.accepts(output) && self.only_ends_a_lease(state, output) {
+            // A limit that is read back later may yet be tightened.
+            state.withheld.extend((*output.1 == *LIMIT).then(|| output.clone()));
+            let mut line = ToClient::ended(&write).to_line();
+            state.unsent = line.split_off(self.send(&line)?);
+            self.ledger.settle(output, Status::Unsupported(ENDED.into()));
             return Ok(true);
         }
         if let Some(holding) = state.holdings.get_mut(output) {

@@ -151,6 +151,12 @@ pub enum ToClient<'a> {
         version: u64,
         expires: Option<f64>,
     },
+    Ended {
+        device: String,
+        output: &'a str,
+        /// For a client that has had no write.
+        failsafe: f64,
+    },
     Withdrawn {
         device: String,
         reason: &'a str,
@@ -176,6 +182,10 @@ impl<'a> ToClient<'a> {
             new,
             number: write.hold.and_then(|hold| hold.number).map(Number::to_f64),
         }
+    }
+
+    pub fn ended(write: &'a Write) -> ToClient<'a> {
+        ToClient::Ended { device: write.device.to_string(), output: &write.output, failsafe: write.value.to_f64() }
     }
 
     pub fn renew(write: &'a Write) -> ToClient<'a> {

@@ -182,12 +182,11 @@ impl Port {
         let newest = self.kept_failsafe.and(self.newest_plan());
         let write = self.writer.unnumbered(newest.unwrap_or(revision), failsafe, out);
         let has_caught_up = out.permit_number.is_some() && !self.may_lack_a_bound(declared);
-        let may_raise = has_caught_up || *self.name != *LIMIT;
         // A settled value may be beyond what a schedule or a state now allows.
         let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
         let action = match write.clone() {
-            write if !is_narrowed || newest.is_some() => Action::EndLease { write, may_raise },
-            write if !may_raise => Action::WriteUnlessHigher(write),
+            write if !is_narrowed || newest.is_some() => Action::EndLease { write, may_raise: has_caught_up },
+            write if !has_caught_up && *self.name == *LIMIT => Action::WriteUnlessHigher(write),
             write => Action::Write(write),
         };
         self.writer.tell(action, out);
