@@ -277,7 +277,9 @@ fn claimed_members(program: &Program, grid: &Grid, terms: &Override) -> Option<M
         let rows = terms.on.iter().filter_map(|row| belonging.rows_of(row)).flatten();
         rows.filter(|row| row.0 == table).map(|(_, id)| id).collect()
     };
-    if !program.name.is_main() {
+    // An override reaches these though no program claims them.
+    let is_open = output.name == poletop_language::LIMIT || matches!(output.stop, poletop_language::Stop::At(_));
+    if !program.name.is_main() && !is_open {
         let model = Model::bind(program, grid).ok()?;
         let reference = poletop_reference::Reference::prepare(program, &model).ok()?;
         ids.retain(|id| reference.failsafe(&output.name, id).is_some());

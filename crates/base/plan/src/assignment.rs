@@ -67,6 +67,11 @@ pub struct Dropped {
     pub since: Revision,
 }
 
+impl Dropped {
+    /// As `since`, for an output that no program has claimed at this device. It is written only once an override has bounded it.
+    pub const NEVER_SET: Revision = Revision(0);
+}
+
 pub type DroppedByGateway = BTreeMap<Arc<str>, Vec<Dropped>>;
 
 /// A gateway's part of one scope: a leaf of the tree, with the rules that run there.

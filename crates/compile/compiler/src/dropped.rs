@@ -1,6 +1,7 @@
 //! Keeps each leased output that a deploy has dropped in its gateway's slice, as its last fail-safe.
 //!
 //! A gateway then needs no memory of earlier plans, and an override reaches the output even if that is all that its gateway has.
+//! For the same reason it has each device that no program has ever claimed, as [`Dropped::NEVER_SET`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::planner::{AllScopes, PlannedScope};
 use crate::site_list::{Site, SiteList};
+use crate::unclaimed::OpenOutput;
 
 /// An output that an earlier program set, and that an operator chose to leave unwritten.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +53,7 @@ impl DroppedOutput {
 pub struct Leftovers {
     by_site: BTreeMap<Site, DroppedByGateway>,
     outputs: Vec<(String, Revision)>,
+    open: Vec<OpenOutput>,
     may_be_claimed: bool,
     sheets: Vec<Option<Arc<Sheet>>>,
     site_list: Arc<SiteList>,
@@ -59,7 +62,8 @@ pub struct Leftovers {
 /// All that decides where they are.
 pub struct Placing<'a> {
     pub outputs: Vec<&'a DroppedOutput>,
-    /// Whether a named program sets any of them, if only at some devices.
+    pub open: Vec<OpenOutput>,
+    /// Whether a named program sets any of those, if only at some devices.
     pub may_be_claimed: bool,
     pub grid: &'a Grid,
     pub site_list: &'a Arc<SiteList>,
@@ -74,7 +78,8 @@ impl Leftovers {
     /// Gives the sites whose lists have changed. A change that moves no device and no gateway costs nothing.
     pub fn follow(&mut self, placing: &Placing, [gone, come]: [&[&PlannedScope]; 2]) -> BTreeSet<Site> {
         let outputs = Vec::from_iter(placing.outputs.iter().map(|it| (it.name.clone(), it.since)));
-        let tables = placing.outputs.iter().flat_map(|it| [&*it.table, "bus"]);
+        let tables = placing.outputs.iter().map(|it| &*it.table).chain(placing.open.iter().map(|it| &*it.table));
+        let tables = tables.flat_map(|table| [table, "bus"]);
         let sheets = Vec::from_iter(tables.map(|table| placing.grid.sheets.get(table).cloned()));
         let addresses =
             |sheets: &[Option<Arc<Sheet>>]| Vec::from_iter(sheets.iter().map(|it| it.as_ref().map(Arc::as_ptr)));
@@ -83,14 +88,17 @@ impl Leftovers {
             addresses(&sheets) == addresses(&self.sheets)
                 && Arc::ptr_eq(placing.site_list, &self.site_list)
                 && seats(gone) == seats(come)
-                && (gone.len() + come.len() == 0 || !(placing.may_be_claimed || self.may_be_claimed))
+                && (!(placing.may_be_claimed || self.may_be_claimed)
+                    || claims(gone.iter().copied()) == claims(come.iter().copied()))
         };
-        if outputs == self.outputs && (outputs.is_empty() || is_unmoved()) {
+        let is_empty = outputs.is_empty() && placing.open.is_empty();
+        if outputs == self.outputs && placing.open == self.open && (is_empty || is_unmoved()) {
             return BTreeSet::new();
         }
         let now = Leftovers {
             by_site: placing.place(),
             outputs,
+            open: placing.open.clone(),
             may_be_claimed: placing.may_be_claimed,
             sheets,
             site_list: placing.site_list.clone(),
@@ -99,6 +107,15 @@ impl Leftovers {
         let sites = before.keys().chain(self.by_site.keys());
         sites.filter(|site| before.get(site) != self.by_site.get(site)).copied().collect()
     }
+}
+
+/// Each output of each device that these have.
+fn claims<'a>(scopes: impl Iterator<Item = &'a PlannedScope>) -> FxHashSet<(&'a str, &'a DeviceName)> {
+    scopes
+        .flat_map(|scope| &scope.plan.parts)
+        .flat_map(|part| part.outputs())
+        .map(|it| (&*it.name, &it.device))
+        .collect()
 }
 
 /// Each of its gateways, with the site that has it.
@@ -113,10 +130,12 @@ impl Placing<'_> {
         let Placing { grid, site_list, scopes, .. } = *self;
         let (names, mut by_site) = (Gateways::of(grid), BTreeMap::<Site, DroppedByGateway>::new());
         let mut sites = FxHashMap::from_iter(scopes.all().flat_map(seats_in));
-        let planned = scopes.all().take_while(|_| self.may_be_claimed).flat_map(|scope| &scope.plan.parts);
-        let claimed = FxHashSet::from_iter(planned.flat_map(|part| part.outputs()).map(|it| (&*it.name, &it.device)));
+        let claimed = claims(scopes.all().take_while(|_| self.may_be_claimed));
         let by_id = BTreeMap::from_iter((0..site_list.controllers.len() as Site).map(|it| (site_list.site_id(it), it)));
-        for &DroppedOutput { ref name, ref table, stop, ref devices, .. } in self.outputs.iter().copied() {
+        let never_set = Vec::from_iter(self.open.iter().map(|output| output.where_never_set(grid, &self.outputs)));
+        for &DroppedOutput { ref name, ref table, stop, ref devices, .. } in
+            self.outputs.iter().copied().chain(&never_set)
+        {
             let Some((sheet, id)) = grid.sheets.get(table).and_then(|it| Some((it, it.column("id")?))) else {
                 continue;
             };

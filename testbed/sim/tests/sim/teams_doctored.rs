@@ -56,7 +56,7 @@ fn a_stop_excuses_only_its_own_value_and_only_while_it_may_be_in_force() {
 }
 
 #[test]
-fn only_a_device_that_has_been_claimed_among_its_rows_may_confirm_an_override() {
+fn each_device_among_its_rows_confirms_an_override_claimed_or_not_and_no_other_may() {
     let tag = Override { name: "tag".into(), on: vec!["feeder/f1".into()], ..Override::stop() };
     let mut stage = village(MAIN, 6.0).impose(1.0, tag);
     let tables = "table feeder(id; controller) at controller. table bus(id; feeder, controller)";
@@ -64,8 +64,8 @@ fn only_a_device_that_has_been_claimed_among_its_rows_may_confirm_an_override() 
     stage.0.program.text = stage.0.program.text.replace("table bus(id; controller)", tables);
     let record = play(stage);
     let (request, confirmed) = record.plant.obedience.confirmed.first_key_value().unwrap();
-    assert!(confirmed.contains_key("f1i1"));
-    for stranger in ["f1i2", "f2i1"] {
+    assert!(confirmed.contains_key("f1i1") && confirmed.contains_key("f1i2"));
+    for stranger in ["f2i1", "f2i2"] {
         let mut doctored = record.clone();
         doctored.plant.obedience.confirmed.get_mut(request).unwrap().insert(stranger.into(), at(&record, 2.0));
         assert_says(poletop_verify::verify(&doctored).to_string(), "which was refused or is for others");

@@ -12,6 +12,7 @@ use super::scopes::{AllScopes, PlannedScope};
 use crate::dropped::Placing;
 use crate::site_list::Site;
 use crate::slices::{Outdated, since};
+use crate::unclaimed::OpenOutput;
 use crate::warnings::Findings;
 use crate::{Options, Plan, SliceEntry, leaves};
 
@@ -67,7 +68,9 @@ impl Plan {
             .dropped
             .iter()
             .any(|it| planned.iter().any(|program| !program.name.is_main() && it.is_set_by(program)));
-        let placing = Placing { outputs, may_be_claimed, grid, site_list, scopes: &scopes };
+        let open = OpenOutput::all(planned);
+        let may_be_claimed = may_be_claimed || !open.is_empty();
+        let placing = Placing { outputs, open, may_be_claimed, grid, site_list, scopes: &scopes };
         sites.extend(self.leftovers.follow(&placing, [&gone, &come]));
         let merges_claims =
             options.lineage.contains_key(&MERGES_CLAIMS) || planned.iter().any(|it| !it.name.is_main() || it.abstains);

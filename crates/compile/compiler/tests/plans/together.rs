@@ -78,7 +78,10 @@ fn a_dropped_output_stays_at_the_devices_that_no_program_claims() {
         let grid = with_sheet(village(), "enrolled", &format!("inverter\n{enrolled}\n"));
         let plan = planner.plan_all(&programs, &grid, &options, &|_, _| Ok(())).unwrap();
         let dropped = plan.slices.iter().flat_map(|slice| slice.dropped.values().flatten());
-        assert_eq!(Vec::from_iter(dropped.map(|it| &*it.output.device.id)), [left]);
+        let (never_set, dropped): (Vec<_>, Vec<_>) =
+            dropped.partition(|it| it.since == poletop_plan::Dropped::NEVER_SET);
+        assert_eq!(Vec::from_iter(dropped.iter().map(|it| &*it.output.device.id)), [left]);
+        assert_eq!(never_set.len(), grid.sheets["inverter"].row_count() - 2);
         assert!(plan.unclaimed(&programs, &grid).to_string().contains("no program claims `limit` for `f1i0` and"));
     }
 }

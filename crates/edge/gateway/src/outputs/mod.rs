@@ -240,7 +240,7 @@ impl Outputs {
             let place = self.find_or_add(output, now);
             let same = before(place).1.filter(|dropping| dropping.since == since);
             let port = &mut self.ports[place];
-            port.dropping = same.or(Some(Dropping { since, was_made_safe: false }));
+            port.dropping = same.or(Some(Dropping { since, was_made_safe: since == Dropped::NEVER_SET }));
             (port.assigned, port.floor) = (Some((revision, output.kind.clone())), port.floor.max(revision));
             port.writer.owed = port.writer.owed.and(port.assigned_failsafe());
         }

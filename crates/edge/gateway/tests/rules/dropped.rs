@@ -49,6 +49,21 @@ fn a_stop_reaches_it_and_is_confirmed_and_lifted_whatever_the_disk() {
 }
 
 #[test]
+fn a_device_that_no_program_has_claimed_is_written_only_by_a_stop_and_its_lift() {
+    let mut plan = dropping(1, 10.0);
+    plan.dropped[0].since = poletop_plan::Dropped::NEVER_SET;
+    let mut rig = Rig::new(plan);
+    rig.wait(3 * START);
+    assert!(rig.writes.is_empty() && rig.if_vacant.is_none());
+    rig.impose(at_most(0.0));
+    rig.wait(2 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([0.0, 0.0], true));
+    rig.lift(1);
+    rig.wait(2 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([10.0, 10.0], false));
+}
+
+#[test]
 fn an_override_that_allows_its_failsafe_is_confirmed_too() {
     let mut rig = long_dropped();
     rig.impose(at_most(2.0));
