@@ -667,8 +667,10 @@ impl Control {
             // It is sent without end to a device that does not move, so it must let that have its turn.
             Step::Value if is_at_its_limit && must_stop_timer => false,
             Step::Value => (needs(step) || self.is_unsure) && is_guarded && is_set(Step::Mode),
-            // The timer stops last, once the value that may stay is in force. A computed one may never stand still for that.
-            Step::StopTimer => must_stop_timer && (is_set(Step::Value) || is_at_its_limit || target.lease.is_some()),
+            // A computed value may never stand still, and its timer would only lift it.
+            Step::StopTimer if target.lease.is_some() => needs(step),
+            // The timer stops last, once the value that may stay is in force.
+            Step::StopTimer => must_stop_timer && (is_set(Step::Value) || is_at_its_limit),
             Step::SwitchOn => {
                 // The value in the register may have been replaced since it was written, but must still be in its lease.
                 let is_sound =
