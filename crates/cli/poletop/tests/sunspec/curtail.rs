@@ -29,7 +29,9 @@ fn pu(read: &Value) -> f64 {
 /// The feeder is just under its limit, and each of these holds a limit that the rules computed.
 fn is_regulated(read: &Value, but: &[&str]) -> bool {
     let is_driven = |name: &str| {
-        let is_leased = name == "timerless" || (1.0..=2.0).contains(&number(read, name, "timer"));
+        // The older one's timer would only lift its limit.
+        let seconds = if name == "older" { 0.0..=0.0 } else { 1.0..=2.0 };
+        let is_leased = name == "timerless" || seconds.contains(&number(read, name, "timer"));
         number(read, name, "on") == 1.0 && number(read, name, "percent") != FAILSAFE_PERCENT && is_leased
     };
     (1.044..=1.05).contains(&pu(read)) && INVERTERS.iter().all(|(name, _)| but.contains(name) || is_driven(name))
