@@ -10,7 +10,7 @@ use poletop_plan::permit::Permit;
 use poletop_plan::schedule::{Booklet, Edition, Mark, Row, ScheduleTalk, SealedBooklet};
 use poletop_plan::{DeviceName, KeyId, NodeId};
 use poletop_protocol::Message;
-use poletop_protocol::timing::PATIENCE;
+use poletop_protocol::timing::{PATIENCE, TICK};
 
 use crate::outside::Outside;
 use crate::provenance::Rows;
@@ -32,7 +32,9 @@ pub struct Fetching {
     next_word: Instant,
     /// When the timetables last changed.
     since: Instant,
+    /// The host whose turn it is, since when, and when it was last asked.
     asked: Option<(NodeId, Instant)>,
+    last_request: Instant,
     /// The digest of the bundle that its rows came from.
     bundle: u64,
     /// The first that no manifest in force names, and the latest. With only that, a stream of saves could keep them all out.
@@ -65,6 +67,7 @@ impl Default for Fetching {
             next_word: Instant::LONG_AGO,
             since: Instant::LONG_AGO,
             asked: None,
+            last_request: Instant::LONG_AGO,
             bundle: 0,
             early: Vec::new(),
             named: None,
@@ -256,6 +259,15 @@ impl Gateway {
 
     fn tell_of_the_booklet(&mut self, host: NodeId, wants: bool) {
         self.out.links.send(host, Message::Schedules(ScheduleTalk::Has { booklet: self.booklet.held, wants }));
+        if wants {
+            self.booklet.last_request = self.out.now;
+            self.out.wake_by(self.next_request(host));
+        }
+    }
+
+    /// A request may be lost. A host that has had it ignores the repeats.
+    fn next_request(&self, host: NodeId) -> Instant {
+        self.booklet.last_request + self.out.links.round_trip(host) + TICK
     }
 
     /// Call it before anything is read.
@@ -263,6 +275,11 @@ impl Gateway {
         let Fetching { early, held, .. } = &mut self.booklet;
         early.retain(|it| it.bundle.edition > held.edition && !self.revocations.bars(it.sealer));
         self.ask_about_unnamed_rows();
+        if let Some((host, _)) = self.booklet.asked.filter(|&(_, since)| self.out.now - since < TURN)
+            && self.out.has_come(self.next_request(host))
+        {
+            self.tell_of_the_booklet(host, true);
+        }
         let Gateway { booklet, devices, leaves, hosts, out, .. } = self;
         if booklet.is_of_a_lost_save() && out.has_come(booklet.next_word) {
             booklet.next_word = out.now + WORD_GAP;

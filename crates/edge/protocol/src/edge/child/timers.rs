@@ -116,7 +116,10 @@ impl Child {
             Timer::Renewal | Timer::Move | Timer::Awaited if spares_a_crowd => SOONEST,
             _ => Duration::ZERO,
         };
-        let time = time.max(self.sent_at() + schedule.hold_off().max(gap));
+        // A round trip is measured only by replies. So one that is long may be out of date, once none has come for two of them.
+        let is_unheard = self.sent_at() - self.heard > PATIENCE.max(schedule.hop * 2);
+        let hold_off = if is_unheard { schedule.hold_off().min(RETRY) } else { schedule.hold_off() };
+        let time = time.max(self.sent_at() + hold_off.max(gap));
         Some(if matches!(timer, Timer::Echo | Timer::Alarm) { time.max(self.may_try_from(schedule)) } else { time })
     }
 
