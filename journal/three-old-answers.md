@@ -1,7 +1,6 @@
 # Three old answers that cost a lease
 
-**These cures are built, but are not in the tree, so the three faults remain.** They are in [a patch](three-old-answers.patch), with a unit test of each that fails without it. The patch applies to the commit that added this file.
-[A fault test failed with it](#why-they-are-out).
+These cures were [left out of release 0.6.0](#why-they-were-out), and are now in the tree, each with a unit test that fails without it.
 
 **What was seen.** A first, broad change to when standbys tell news gave the simulated tests other draws, and four stories failed. The change was not the cause of any. Each trace showed an old frame that was preferred to a younger one.
 
@@ -42,7 +41,7 @@ These are simulated draws that failed, with all three cures together, on the bui
 
 **Only the second cure is shown to help beyond the draw that was traced.** The three draws that still fail do so exactly as before, and were not traced: 16 of the first story, and 52 and 57 of the third.
 
-## Why they are out
+## Why they were out
 
 We had taken these states to be rare. But each arises about once in a run of its story, and the cures change 18 of the 30 runs of `scripts/digests`, so they give most fault tests another draw.
 

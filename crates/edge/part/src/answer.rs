@@ -132,7 +132,7 @@ impl Computation {
         self.down.premature.follow_places((|it| &it.premature, own), rules, view_of, parent);
         self.down.strays.follow_places((|it| &it.strays.places, Vec::new()), rules, view_of, parent);
 
-        let orphaned = if rules.depth > 0 && !rules.are_a_gateways() { Frame::ORPHANED } else { 0 };
+        let orphaned = if rules.are_a_gateways() { 0 } else { Frame::ORPHANED.saturating_mul(rules.depth.into()) };
         let (mut dates, mut news, mut coverage) = match above {
             Some(frame) => (frame.dates(), frame.news, Coverage::of(frame)),
             None => (

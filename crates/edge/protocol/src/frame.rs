@@ -57,9 +57,9 @@ pub struct Frame {
     /// readings as missing until then, though they may have counted.
     pub restarted: Option<Since>,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more. In an answer,
-    /// those below a part that added readings to it count for far more.
+    /// those below a part that added readings to it count for far more. It wraps.
     pub news: u32,
-    /// The same for moves. It wraps. In a calm scope a move changes no date, so nothing else tells which frame has it.
+    /// The same for moves. In a calm scope a move changes no date, so nothing else tells which frame has it.
     pub moves: u16,
     /// When a gateway made it. `None` if that has only just started, and in a host's.
     pub made: Option<Stamps>,
@@ -93,7 +93,7 @@ impl Strays {
 }
 
 impl Frame {
-    /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
+    /// Counted as missing for each level that an answer was made without, so that any answer from higher up beats it.
     pub const ORPHANED: u32 = 1 << 27;
 
     /// One that has no rows, and lacks nothing.
@@ -133,6 +133,11 @@ impl Frame {
     /// For [`Frame::descent_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)
+    }
+
+    /// Going up, from a child that stands for so many. If they are all dead, or there are none, the frame ages nothing.
+    pub fn has_readings_of(&self, gateways: u32) -> bool {
+        self.missing < gateways || self.lacks_the_living && gateways > 0
     }
 
     pub fn watched_until(&self) -> Option<Instant> {
@@ -186,6 +191,10 @@ impl Frame {
     /// In the readings of the lower end of its edge.
     pub fn has_counted_news_since(&self, old: &Frame) -> bool {
         self.stirs_since(old).any(|stir| stir.news > 0)
+    }
+
+    pub fn news_beside(&self, other: &Frame) -> Ordering {
+        self.news.wrapping_sub(other.news).cast_signed().cmp(&0)
     }
 
     pub fn moves_beside(&self, other: &Frame) -> Ordering {

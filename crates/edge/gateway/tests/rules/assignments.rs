@@ -92,7 +92,7 @@ fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
 #[test]
 fn the_highest_claims_of_a_stolen_host_end_with_its_revocation() {
     let mut rig = crate::leases::long_limited_to(99.0);
-    let lie = Answer { news: Some(u32::MAX), ..[set(99.0)].into() };
+    let lie = Answer { news: Some(u32::MAX / 2), ..[set(99.0)].into() };
     rig.answer(0, lie.clone());
     rig.answer(1, [set(9.0)]);
     assert_eq!(rig.written(), [(99.0, Rule)], "until then it wins");

@@ -53,15 +53,18 @@ impl Heard {
             return if new.is_from_same_start(self) { frame.id > held.id } else { is_no_older };
         }
         if new.host != self.host && favour != Favour::Unserved {
-            if new.rank < self.rank && new.follows(self) && frame.fullness_beside(held).is_ge() {
+            // It has passed all that is held, but may also rest on a silent gateway that its maker has yet to give up.
+            let is_far_behind = frame.oldest < late && held.oldest - frame.oldest >= 2 * TICK;
+            if new.rank < self.rank && new.follows(self) && frame.fullness_beside(held).is_ge() && !is_far_behind {
                 return true;
             }
             if held.oldest >= late && self.is_worth_keeping_to(new, favour) {
                 return false;
             }
         }
-        let is_level =
-            frame.oldest + TICK / 2 >= held.oldest && frame.news >= held.news && frame.moves_beside(held).is_ge();
+        let is_level = frame.oldest + TICK / 2 >= held.oldest
+            && frame.news_beside(held).is_ge()
+            && frame.moves_beside(held).is_ge();
         let is_favoured = match favour {
             Favour::None => false,
             Favour::AtWork | Favour::Unserved => is_level,
@@ -86,7 +89,7 @@ impl Heard {
             _ => Ordering::Equal,
         };
         // Counts fall when a node restarts. But readings that were all taken after a change cannot have missed it.
-        let changes = match frame.news.cmp(&held.news).then(moves) {
+        let changes = match frame.news_beside(held).then(moves) {
             Ordering::Less if frame.oldest > self.came => Ordering::Equal,
             changes => changes,
         };
@@ -118,7 +121,7 @@ impl Heard {
 
     /// Whether it has more news, or more gateways.
     pub(super) fn has_more_than(&self, held: &Heard) -> bool {
-        self.frame.news > held.frame.news || self.frame.fullness_beside(&held.frame).is_gt()
+        self.frame.news_beside(&held.frame).is_gt() || self.frame.fullness_beside(&held.frame).is_gt()
     }
 
     /// Whether it has other values, and nothing that is more pressing.
@@ -186,6 +189,13 @@ mod tests {
     }
 
     #[test]
+    fn news_is_told_from_its_count_though_that_has_wrapped() {
+        let [before, after] = [u32::MAX, 0].map(|news| move |rank, came| heard(rank, 0, came, |it| it.news = news));
+        assert!(before(0, 700).yields_to(&after(1, 900), Favour::None, Instant::LONG_AGO));
+        assert!(!after(0, 700).yields_to(&before(1, 900), Favour::None, Instant::LONG_AGO));
+    }
+
+    #[test]
     fn above_slow_links_a_parent_takes_the_same_rows_from_whichever_twin_has_them_younger() {
         let held = heard(0, 0, 700, |it| it.descent_ms = 300);
         let yields = |new| held.yields_to(&new, Favour::None, Instant::LONG_AGO);
@@ -199,5 +209,18 @@ mod tests {
         let yields = |new| held.yields_to(&new, Favour::None, Instant::LONG_AGO);
         assert!(!yields(heard(0, 100, 900, |_| {})));
         assert!(yields(heard(0, 100, 900, |it| it.proofs[0].passed.push(held.proof().at))));
+    }
+
+    #[test]
+    fn but_not_for_a_late_frame_that_is_much_older() {
+        let held = heard(1, 700, 1_500, |_| {});
+        let yields = |oldest_ms, late_ms| {
+            let passed = heard(0, oldest_ms, 1_550, |it| {
+                it.missing = 1;
+                it.proofs[0].passed.push(held.proof().at);
+            });
+            held.yields_to(&passed, Favour::None, Instant(0) + Duration::from_millis(late_ms))
+        };
+        assert_eq!([yields(0, 450), yields(0, 0), yields(400, 450)], [false, true, true]);
     }
 }

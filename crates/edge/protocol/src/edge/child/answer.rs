@@ -79,7 +79,7 @@ impl Child {
     fn is_only_fuller(&self, new: &Heard, held: &Heard) -> bool {
         (held.rank == self.chosen && new.rank > self.chosen)
             && new.frame.fullness_beside(&held.frame).is_gt()
-            && new.frame.news <= held.frame.news
+            && new.frame.news_beside(&held.frame).is_le()
             && new.frame.oldest.max(held.frame.oldest) - new.frame.oldest.min(held.frame.oldest) < TICK / 2
     }
 
@@ -152,7 +152,7 @@ impl Child {
     pub(super) fn note_reach(&mut self, new: &Heard) {
         // An idle standby's last answer, from before a site fell silent, shows nothing of that site.
         if self.widest.as_ref().is_some_and(|it| new.frame.unreached < it.frame.unreached)
-            && self.fuller.as_ref().is_some_and(|(last, _)| new.frame.oldest < last.oldest + TICK)
+            && self.fuller.as_ref().is_some_and(|(last, _)| new.frame.oldest < last.oldest.max(self.reached) + TICK)
             && new.came - new.frame.oldest >= LEAST_LIMIT
         {
             return;
@@ -177,6 +177,9 @@ impl Child {
         if !self.widest.as_ref().is_some_and(is_the_same) {
             self.narrower.clear();
             self.orphans.clear();
+        }
+        if let Some(wider) = self.widest.as_ref().filter(|it| it.frame.unreached < new.frame.unreached) {
+            self.reached = wider.frame.oldest;
         }
         (self.widest, self.narrowed) = (Some(new.clone()), Instant::NEVER);
     }
@@ -235,6 +238,9 @@ impl Child {
     /// The same of every host, if its own gives only old answers and another's much younger one has had to be `refused`.
     /// Its own may be cut off and still echo. The alarm would then leave no time to fetch those readings through the tree.
     pub fn ask_all_if_outrun(&mut self, refused: &Heard, after: Instant, post: &impl Post) {
+        if refused.rank != self.chosen {
+            self.refused = (refused.frame.oldest, refused.came);
+        }
         let is_outrun = |held: &Heard| {
             (held.rank == self.chosen && refused.rank != self.chosen)
                 && held.came - held.frame.oldest >= self.timing.lease().saturating_sub(4 * TICK)
@@ -255,7 +261,15 @@ impl Child {
         let adds_nothing = |held: &Heard| {
             new.is_from_same_start(held) && new.frame.oldest < held.frame.oldest + TICK / 4 && !new.has_more_than(held)
         };
-        self.is_outrun && self.answer.as_ref().is_some_and(adds_nothing)
+        // Its own host may be cut off, and be passing on the last that it has had.
+        let (refused_oldest, refused_at) = self.refused;
+        let trails_a_refused_one = |held: &Heard| {
+            (new.rank == self.chosen && new.frame.rows != held.frame.rows)
+                && new.came - new.frame.oldest >= 4 * TICK
+                && new.came - refused_at < 2 * TICK
+                && refused_oldest - new.frame.oldest >= TICK
+        };
+        self.answer.as_ref().is_some_and(|held| adds_nothing(held) && (self.is_outrun || trails_a_refused_one(held)))
     }
 
     /// Whether it does without a site that another host is still reaching. Under a long lease nothing else would end such answers in

@@ -103,6 +103,8 @@ pub struct Child {
     refusals: u8,
     /// See [`Child::ask_all_if_outrun`].
     is_outrun: bool,
+    /// The oldest reading of the last answer of another host that outputs refused, and when that came.
+    refused: (Instant, Instant),
     /// An earlier answer that lacked fewer gateways. Another host may still have such, and is asked until then.
     fuller: Option<(Arc<Frame>, Instant)>,
     /// The last answer that reached every site which has not been given up, and the hosts that have reached fewer since.
@@ -110,6 +112,8 @@ pub struct Child {
     /// When the first of those came.
     narrowed: Instant,
     narrower: Ranks,
+    /// The oldest reading of the last answer that reached a site which has since been given up. Outputs may have refused it.
+    reached: Instant,
     /// Those that have since answered without their parent. They know nothing of which sites beyond it are alive.
     orphans: Ranks,
     /// When any host's note last came.
@@ -196,10 +200,12 @@ impl Child {
             in_order: None,
             refusals: 0,
             is_outrun: false,
+            refused: (Instant::LONG_AGO, Instant::LONG_AGO),
             fuller: None,
             widest: None,
             narrowed: Instant::NEVER,
             narrower: Ranks::new(),
+            reached: Instant::LONG_AGO,
             orphans: Ranks::new(),
             heard: Instant::LONG_AGO,
             returned: (Instant::LONG_AGO, 0),

@@ -273,6 +273,28 @@ fn it_asks_every_host_for_younger_readings_only_if_its_own_is_far_behind_one_tha
 }
 
 #[test]
+fn its_own_hosts_move_that_is_no_younger_does_not_keep_out_a_younger_answer_that_was_refused() {
+    let takes = |refused_ticks: u32, change: fn(&mut Heard)| {
+        let Rig { mut child, wire, .. } = Rig::new();
+        let heard = |rank, id, ticks| {
+            let frame = Arc::new(Frame::empty(id, wire.now - TICK * ticks));
+            Heard { host: NodeId(rank as u64), rank, boot: 1, frame, came: wire.now }
+        };
+        child.take(heard(0, 1, 5));
+        child.ask_all_if_outrun(&heard(2, 1, refused_ticks), wire.now, &wire);
+        let mut next = heard(0, 2, 5);
+        Arc::make_mut(&mut next.frame).rows.push([1]);
+        change(&mut next);
+        child.prefers(&next, &wire)
+    };
+    assert!(!takes(3, |_| {}));
+    assert!(takes(5, |_| {}), "the other was no younger");
+    assert!(takes(3, |it| it.came = it.came + 2 * TICK), "the other has sent no more");
+    assert!(takes(3, |it| Arc::make_mut(&mut it.frame).news = 1));
+    assert!(takes(3, |it| Arc::make_mut(&mut it.frame).oldest = it.frame.oldest + TICK / 2));
+}
+
+#[test]
 fn another_hosts_next_move_waits_only_while_its_own_host_keeps_up_and_the_lease_is_young() {
     let waits = |own_age: u32, change: fn(&mut Frame)| {
         let mut rig = Rig::new();
@@ -563,4 +585,26 @@ fn only_younger_readings_of_a_site_that_two_hosts_have_given_up_dispute_that() {
         child.is_disputed(child.answer().unwrap(), now)
     };
     assert_eq!([1_750, 1_400].map(is_disputed_by), [false, true]);
+}
+
+#[test]
+fn a_copy_of_an_answer_that_was_refused_does_not_dispute_that_a_site_has_been_given_up() {
+    let is_disputed_by = |age_ms: u32| {
+        let mut rig = Rig::new();
+        rig.hosts.fill(Host::Dead);
+        let now = rig.child.answer().unwrap().frame.oldest + SECOND * 7 / 4;
+        rig.run(now - rig.wire.now);
+        let (Rig { mut child, wire, .. }, whole) = (rig, Frame::empty(1 << 39, now));
+        let short = Frame { missing: 2, lacks: 1, unreached: 2, ..Frame::empty(1 << 40, now) };
+        for (host, age_ms, frame) in [(0, 1_400, &whole), (0, 0, &short), (1, 0, &short), (2, age_ms, &whole)] {
+            let sender = Sender { id: NodeId(host), is_gateway: false, boot: 0, sent: wire.now };
+            let dated = Dated { age_ms, frame: Arc::new(frame.clone()) };
+            let note = Note::new(CHANNEL, Header::Down(Down::default()), Some(dated));
+            if let Some(answer) = child.hear(sender, note, &wire).unwrap().filter(|_| frame == &short) {
+                child.take(answer);
+            }
+        }
+        child.is_disputed(child.answer().unwrap(), now)
+    };
+    assert_eq!([1_400, 1_150].map(is_disputed_by), [false, true]);
 }
