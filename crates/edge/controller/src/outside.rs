@@ -13,6 +13,8 @@ use crate::{Action, Counters, Instant, Trace};
 
 pub struct Outside {
     pub me: NodeId,
+    /// Whether this is a substation controller, by its own slice.
+    pub is_a_substations: bool,
     pub now: Instant,
     /// Counts rounds of chores. It is set only while one is being done.
     pub round: Option<u64>,
@@ -35,6 +37,7 @@ impl Outside {
         let (round, actions, counters, behind, capture) = Default::default();
         Outside {
             me,
+            is_a_substations: false,
             now,
             round,
             wake: now,

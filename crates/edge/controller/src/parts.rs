@@ -13,7 +13,7 @@ use poletop_protocol::host::Mirror;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Message, Note};
 use poletop_protocol::plans::most_words_of_all;
-use poletop_protocol::timing::HANDOVER;
+use poletop_protocol::timing::{HANDOVER, LEAST_LIMIT};
 use rustc_hash::FxHashMap;
 
 use crate::Instant;
@@ -51,6 +51,8 @@ struct Slot {
     takes_over_until: Instant,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
     dismissed: Vec<Instant>,
+    /// Until it runs: the gateways whose frames under other trees counted when it came, and until when they do.
+    counted: Vec<(NodeId, Instant)>,
     running: Option<Box<Running>>,
     /// Its entry in the agenda.
     due: Instant,
@@ -105,6 +107,9 @@ impl Slot {
             let running = self.running.insert(Box::new(Running::new(self.parts(), &self.slice, out)));
             if out.now < self.takes_over_until {
                 running.begin_quietly(out.now);
+            }
+            for (gateway, until) in std::mem::take(&mut self.counted) {
+                running.hear_of_a_frame(gateway, until, out.now);
             }
         }
         self.running.as_deref_mut()
@@ -183,12 +188,14 @@ impl Parts {
             {
                 self.remove(key);
             }
+            let counted = if self.slots.contains_key(&key) { Vec::new() } else { self.gateways_that_count(part, now) };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let slot = self.slots.entry(key).or_insert_with(|| Slot {
                 plans: Vec::new(),
                 slice: slice.clone(),
                 takes_over_until,
                 dismissed: Vec::new(),
+                counted,
                 running: None,
                 due: Instant::NEVER,
                 chosen: Instant::LONG_AGO,
@@ -203,6 +210,14 @@ impl Parts {
                 self.stirred.push(key);
             }
         }
+    }
+
+    /// Those of this part whose frames are here under any tree, and will count for longer than a new part waits for them.
+    fn gateways_that_count(&self, part: &Part, now: Instant) -> Vec<(NodeId, Instant)> {
+        let own = BTreeSet::from_iter(part.gateways.iter().map(|leaf| NodeId::of(&leaf.name)));
+        let others = self.slots.values().filter(|slot| slot.part().program == part.program && part.timing.is_long());
+        let all = others.flat_map(|slot| &slot.running).flat_map(|running| running.gateways_that_count());
+        all.filter(|(gateway, until)| *until - now > LEAST_LIMIT && own.contains(gateway)).collect()
     }
 
     /// What each neighbour's host and each gateway has reason to send, under old plans too.

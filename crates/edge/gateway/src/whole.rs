@@ -1,20 +1,24 @@
 //! Nobody does without a reading that is known to be alive.
 //!
 //! Rules may do without optional readings, and so give other values once a gateway has been given up. But some are missing though a host
-//! hears them, or are behind a site that an older plan or another host still reaches. While any are, a [partial](Frame::partial)
+//! hears them, or their last frames still count, or they are behind a site that an older plan or another host still reaches. While any are, a [partial](Frame::partial)
 //! command can only confirm the last *whole* one, or tighten a leased output that has a `take`. Any other counts as a fail-safe. One that rests
 //! on a [state](poletop_protocol::Strays) which has done without sites that its own answer reaches can only confirm.
 
 use std::time::Duration;
 
 use poletop_plan::{Command, Revision, Snug};
+use poletop_protocol::timing::{PATIENCE, RESERVE, RETRY};
 use poletop_protocol::{Frame, Instant};
 
 use crate::rollout::ROLLOUT;
 
 /// How much of the scope each plan has lately reached, by its answers to one output.
 #[derive(Clone, Debug, Default)]
-pub struct Reach(Vec<Reached>);
+pub struct Reach {
+    each: Vec<Reached>,
+    pub fullest: Fullest,
+}
 
 /// The answers of one plan that had one number of gateways behind unheard sites.
 #[derive(Clone, Debug)]
@@ -35,11 +39,11 @@ impl Reach {
     pub fn hear(&mut self, revision: Revision, answer: &Frame, now: Instant) {
         let (unreached, oldest, left_for) = (answer.unreached, answer.oldest.min(now), answer.left_for);
         let lacks_a_gateway = answer.missing > unreached;
-        match self.0.iter_mut().find(|it| (it.revision, it.unreached) == (revision, unreached)) {
+        match self.each.iter_mut().find(|it| (it.revision, it.unreached) == (revision, unreached)) {
             Some(same) if oldest < same.oldest => {}
             Some(same) => (same.oldest, same.left_for, same.lacks_a_gateway) = (oldest, left_for, lacks_a_gateway),
             None => {
-                self.0.push_snug(Reached {
+                self.each.push_snug(Reached {
                     revision,
                     unreached,
                     oldest,
@@ -49,8 +53,8 @@ impl Reach {
                 });
             }
         }
-        self.0.retain(|it| now - it.oldest < ROLLOUT);
-        for matched in self.0.iter_mut().filter(|it| it.unreached >= unreached) {
+        self.each.retain(|it| now - it.oldest < ROLLOUT);
+        for matched in self.each.iter_mut().filter(|it| it.unreached >= unreached) {
             matched.matched_by = matched.matched_by.max(revision);
         }
     }
@@ -59,14 +63,59 @@ impl Reach {
     /// be late or lose them for a moment, so one that has never reached them doubts their death for a [`ROLLOUT`].
     /// Those that were lost before it came are thus given up by its deadline.
     pub fn exceeds(&self, revision: Revision, answer: &Frame, lease: Duration, now: Instant) -> bool {
-        let mut fuller = self.0.iter().filter(|it| it.revision < revision && it.unreached < answer.unreached);
+        let mut fuller = self.each.iter().filter(|it| it.revision < revision && it.unreached < answer.unreached);
         fuller.any(|it| it.left_for < revision && (now - it.oldest < lease || it.matched_by < revision))
     }
 
     /// Whether the `old` plan has lately heard sites that no later one has, though the output is on `floor`. Only its answers show that those live.
     pub fn rests_on(&self, old: Revision, floor: Revision, now: Instant) -> bool {
-        let mut unmatched = self.0.iter().filter(|it| it.revision == old && it.matched_by == old);
+        let mut unmatched = self.each.iter().filter(|it| it.revision == old && it.matched_by == old);
         unmatched.any(|it| old < floor && (it.left_for < floor || it.lacks_a_gateway) && now - it.oldest < ROLLOUT)
+    }
+}
+
+/// The fullest answer to one output whose frames all still count. Hosts that have restarted, or have a new tree, may never have had those.
+#[derive(Clone, Copy, Debug)]
+pub struct Fullest {
+    /// Its plan, and the first of that plan's tree.
+    plan: (Revision, Revision),
+    missing: u32,
+    lacks: u32,
+    as_of: Instant,
+    /// No gateway that it covers could be given up sooner.
+    until: Instant,
+}
+
+impl Default for Fullest {
+    fn default() -> Fullest {
+        Fullest { plan: Default::default(), missing: 0, lacks: 0, as_of: Instant::LONG_AGO, until: Instant::LONG_AGO }
+    }
+}
+
+impl Fullest {
+    /// A frame of that plan counts until it is `late`.
+    pub fn hear(&mut self, plan: (Revision, Revision), answer: &Frame, late: Duration, now: Instant) {
+        let (as_of, until) = (answer.as_of().min(now), answer.oldest.min(now) + late);
+        if !self.exceeds(plan, answer) && (until, as_of) >= (self.until, self.as_of) || now >= self.until + RESERVE {
+            *self = Fullest { plan, missing: answer.missing, lacks: answer.lacks, as_of, until };
+        }
+    }
+
+    fn exceeds(&self, (_, tree): (Revision, Revision), answer: &Frame) -> bool {
+        answer.missing > self.missing || tree == self.plan.1 && answer.lacks & !self.lacks != 0
+    }
+
+    /// Whether the answer does without a gateway too soon. Its plan `started` then.
+    ///
+    /// A later plan may have given that gateway another's sensor, so it waits as long as an output would have hoped for the gateway, had
+    /// it needed that. But once all the old plan's gateways have been heard since, any that the new one lacks are its own.
+    pub fn belies(&self, plan: (Revision, Revision), started: Instant, answer: &Frame, now: Instant) -> bool {
+        let until = match self.plan.0 != plan.0 {
+            true if self.as_of >= started + RETRY => return false,
+            true => self.until + RESERVE,
+            false => self.until,
+        };
+        now < until && self.exceeds(plan, answer)
     }
 }
 
@@ -102,6 +151,10 @@ impl Whole {
         }
     }
 
+    pub fn is(&self, command: &Command) -> bool {
+        self.command == *command
+    }
+
     /// For a command that rests on such a state. When a site returns, the state hears of that well within a lease.
     pub fn confirm(&self, command: Command, now: Instant) -> Command {
         if command == self.command && now - self.came < self.lease { command } else { Command::Failsafe }
@@ -121,7 +174,7 @@ impl Whole {
             return (self.doubt(command, tightness, missing), false);
         }
         // A gateway that has just been given up may yet turn out to be alive.
-        if missing <= self.missing || now - self.came >= self.lease {
+        if missing <= self.missing || now - self.came >= PATIENCE {
             *self = Whole { command: command.clone(), missing, came: now, ..*self };
         }
         (command, true)
@@ -145,6 +198,22 @@ impl Whole {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_answer_is_not_believed_to_lack_a_gateway_too_soon() {
+        let at = |millis| Instant(0) + Duration::from_millis(millis);
+        let lacking = |missing, lacks, oldest| Frame { missing, lacks, ..Frame::empty(1, at(oldest)) };
+        let [old, new] = [1, 2].map(|revision| (Revision(revision), Revision(1)));
+        let mut fullest = Fullest::default();
+        fullest.hear(old, &lacking(1, 0b01, 10_000), Duration::from_millis(1_200), at(10_100));
+        let belies = |plan, started, answer, now| fullest.belies(plan, at(started), &answer, at(now));
+        assert!(belies(old, 0, lacking(2, 0b01, 11_000), 11_100));
+        assert!(belies(old, 0, lacking(1, 0b10, 11_000), 11_100), "it lacks another");
+        assert!(!belies(old, 0, lacking(1, 0b01, 11_000), 11_100));
+        assert!(!belies(old, 0, lacking(2, 0b01, 11_000), 11_300), "that frame no longer counts");
+        assert!(belies(new, 10_100, lacking(2, 0b01, 11_000), 11_300), "it may have been given a sensor");
+        assert!(!belies(new, 9_000, lacking(2, 0b01, 11_000), 11_100), "it is none of the old plan's");
+    }
 
     #[test]
     fn an_output_rests_only_on_the_newest_of_the_plans_that_reach_more_than_its_own() {

@@ -1,6 +1,7 @@
 //! Those that a part takes frames from: a controller's children and gateways, or a gateway's own devices.
 
 use poletop_plan::{Child, Duty, Lane, Part};
+use poletop_protocol::Frame;
 
 pub struct Below {
     pub kind: Kind,
@@ -36,9 +37,9 @@ impl Below {
         Below::new(Kind::Devices, &Vec::from_iter(duty.inputs.iter().map(|it| (it.lane, it.is_timed))), 0)
     }
 
-    /// A part with no gateways below it has none, however old its frame is.
-    pub fn has_readings(&self) -> bool {
-        self.gateways > 0 || self.kind == Kind::Devices
+    /// Whether the age of this frame of its counts.
+    pub fn has_readings_in(&self, frame: &Frame) -> bool {
+        self.kind == Kind::Devices || frame.has_readings_of(self.gateways)
     }
 
     /// `sent` has the lane of each thing that it sends, and whether that is timed.

@@ -103,7 +103,10 @@ impl View {
             let lacks = u32::from(missing > 0) << (place % 32);
             coverage = coverage.and(Coverage { missing, lacks, unreached, ..said });
         }
-        let dated = frames.iter().zip(below).filter(|(_, it)| it.has_readings()).flat_map(|(heard, _)| heard);
+        let dated = frames
+            .iter()
+            .zip(below)
+            .filter_map(|(heard, below)| heard.as_ref().filter(|it| below.has_readings_in(&it.frame)));
         let dates = dated.clone().map(|heard| heard.frame.dates()).fold(Dates::at(now), Dates::and);
         let has_slow_samples = dated.clone().any(|heard| heard.frame.slow.fields() > 0);
         let news = frames.iter().flatten().map(|heard| heard.frame.news).fold(0, u32::wrapping_add);

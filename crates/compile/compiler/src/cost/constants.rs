@@ -21,7 +21,7 @@ pub const LINK_HEADROOM: f64 = 2.0;
 pub const CALM_SHARE: f64 = 0.35;
 pub const CALM_MIRRORED_SHARE: f64 = 0.45;
 /// Each further second of a lease adds this much to the beat.
-pub const BEAT_PER_LEASE: f64 = 0.78;
+pub const BEAT_PER_LEASE: f64 = 0.5;
 /// The share of a busy edge's frames that are news, which no pace holds back.
 pub const NEWS_SHARE: f64 = 0.035;
 /// A gateway's frame and its answer, without their rows.

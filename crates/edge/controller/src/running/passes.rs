@@ -60,7 +60,7 @@ impl Running {
     /// Gives the computation the table, and works out the rhythm from the round trips as they now are.
     pub(super) fn look(&mut self, computation: &mut Computations, out: &mut Outside) {
         let frames = self.host.frames().map(|heard| heard.map(Received::from)).collect();
-        let coverage = Coverage { lacks_the_living: self.host.lacks_the_living(out.now), ..Coverage::default() };
+        let coverage = Coverage { lacks_the_living: self.host.lacks_the_living(), ..Coverage::default() };
         let depth = self.host.ways().map(|(hop, descent)| hop + descent).max().unwrap_or_default();
         let departures = self.host.departures().map(|it| it.map(|(last, at)| (last.into(), *at))).collect();
         let proof = Some(self.host.proof(out.now));

@@ -70,6 +70,7 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
         me,
         twins: hosts.clone().filter(|&host| host != me).collect(),
         rank: hosts.take_while(|&host| host != me).count(),
+        depots: slice.label.depots.clone(),
         children: below.map(member).collect(),
     }
 }

@@ -15,7 +15,7 @@ use crate::rollout::ROLLOUT;
 impl Leaf {
     pub(super) fn hasten_a_change(&mut self, outputs: &Outputs, out: &mut Outside) {
         // With no fault, the change is over by then.
-        let from = self.newest().charge.started + RETRY;
+        let from = self.newest().superseded.unwrap_or(self.newest().charge.started) + RETRY;
         if !self.is_held_up(outputs, out) || !out.has_come(from.max(self.hastened + RETRY)) {
             return;
         }
@@ -30,13 +30,18 @@ impl Leaf {
     /// It goes on for a while after the deadline, so that a fail-safe which that has brought soon ends.
     fn is_held_up(&self, outputs: &Outputs, out: &Outside) -> bool {
         let newest = self.newest();
+        if let Some(superseded) = newest.superseded {
+            // Only the old tree can show that none of its gateways has gone dark.
+            let is_on_it = |port: &Port| (Revision(1)..=newest.revision()).contains(&port.basis.revision);
+            return newest.charge.has_rare_answers()
+                && out.now - superseded <= ROLLOUT
+                && newest.ports(outputs).any(is_on_it);
+        }
         let is_behind = |port: &Port| (Revision(1)..newest.revision()).contains(&port.basis.revision);
         // Its outputs may have been moved on already, to their fail-safes.
         let lacks_the_plan = || self.edge.answer().is_some_and(|it| it.frame.under(newest.charge.edition()).is_none());
-        let lacks_the_living = || newest.running.iter().any(|it| it.obedience.lacks_the_living);
         newest.charge.has_rare_answers()
-            && newest.superseded.is_none()
             && out.now - newest.charge.started <= ROLLOUT + PATIENCE
-            && (lacks_the_plan() || lacks_the_living() || newest.ports(outputs).any(is_behind))
+            && (lacks_the_plan() || newest.ports(outputs).any(is_behind))
     }
 }

@@ -198,7 +198,7 @@ impl Running {
             out.counters.late_answers += u64::from(is_new);
             return served;
         }
-        self.obedience.hear(charge, &answer.received.frame, &mut devices.outputs, out.now);
+        self.obedience.hear(charge, &answer.received.frame, answer.rhythm.late, &mut devices.outputs, out.now);
         if is_new || self.computation.has_own_lane() {
             let joined = self.pass_down(charge, answer, Some(answer.received.clone()), devices, out);
             if joined == Err(Unusable::Late) && is_new {

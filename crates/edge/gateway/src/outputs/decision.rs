@@ -238,7 +238,7 @@ impl Port {
     }
 
     /// A gateway that has just been given up may yet be heard, so what changes for want of it waits while the lease lasts.
-    /// No news moves the output meanwhile, so that is for 2 s at most.
+    /// No news moves the output meanwhile, so that is for 2 s at most, unless the rules would only loosen it.
     fn hopes_for_a_gateway(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let is_short = self.is_short(&offer.grant) && !self.only_gains_by(offer);
         let until = if offer.command == Command::Failsafe && (is_short || !offer.is_whole) {
@@ -248,7 +248,12 @@ impl Port {
         } else {
             return None;
         };
-        let until = until.min((self.waiting_since.unwrap_or(now) + PATIENCE).max(offer.deadline));
+        let only_loosens = match (offer.kind.take(), &offer.distrusted, &self.claim) {
+            (Some(take), &Some(Command::Set(value)), Some(claim)) => take.prefers(claim.value_at(now), value),
+            _ => false,
+        };
+        let patience = (self.waiting_since.unwrap_or(now) + PATIENCE).max(offer.deadline);
+        let until = if only_loosens { until } else { until.min(patience) };
         Wait::until(until, if offer.is_whole { Reason::AwaitsAGateway } else { Reason::LacksTheLiving }, now)
     }
 

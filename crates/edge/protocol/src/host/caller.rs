@@ -407,7 +407,13 @@ impl Caller {
                 ((self.awaiting.ours(held.frame.as_of(), now)? + TICK).max(affordable()), self.chosen_until)
             }
             // Its frame is only late, and would be later for each host's call and each reply.
-            Timer::Call if self.is_queued && self.schedule.is_overloaded() => return None,
+            Timer::Call if self.is_queued && self.schedule.is_overloaded() => {
+                // But a long lease has time to tell the late from the dead.
+                let is_held =
+                    |time: &Instant| service.held.is_some_and(|it| *time < it.frame.oldest + self.schedule.lease);
+                let next = Some((service.due + PATIENCE).max(affordable())).filter(is_held);
+                (next.filter(|_| service.is_needed)?, Instant::NEVER)
+            }
             Timer::Call => {
                 // In a queue every twin has been asked for an echo, and each would call every gateway.
                 let is_left_to_a_twin = self.schedule.lag >= TICK && self.schedule.is_full() && !self.is_first;

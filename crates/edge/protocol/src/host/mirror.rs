@@ -37,8 +37,10 @@ pub struct Mirror {
     pub terms: Option<Terms>,
     /// The places of the children that the sender has called in vain. A twin that hears one of them mirrors its frame.
     pub unheard: Vec<u32>,
-    /// The places of those that it hears, though it has no frame of theirs, each with the milliseconds for which it counts as alive.
-    pub living: Vec<(u32, u16)>,
+    /// Those among them of which it knows nothing. A twin says for how long each counts as alive.
+    pub unknown: Vec<u32>,
+    /// The places of children that it has no frame of to pass on, each with the time for which it counts as alive.
+    pub living: Vec<(u32, Span)>,
     pub mark: Option<Mark>,
 }
 
@@ -54,6 +56,7 @@ impl Mirror {
             is_telling: false,
             terms: None,
             unheard: Vec::new(),
+            unknown: Vec::new(),
             living: Vec::new(),
             mark: None,
         }
@@ -67,6 +70,7 @@ impl Mirror {
             .as_ref()
             .map_or(0, Choice::size)
             .max(self.unheard.len())
+            .max(self.unknown.len())
             .max(self.living.len())])
     }
 

@@ -60,8 +60,12 @@ impl Host {
         for place in mirror.unheard {
             self.hear_that_a_twin_lacks(place as usize, now)?;
         }
-        for (place, for_ms) in mirror.living {
-            self.hear_that_a_twin_hears(place as usize, for_ms, now)?;
+        for place in mirror.unknown {
+            self.places.get(place as usize).ok_or(Stranger)?;
+            self.vouch_for(place as usize, now);
+        }
+        for (place, time) in mirror.living {
+            self.hear_that_a_twin_hears(place as usize, time, now)?;
         }
         if let Some(mark) = mirror.mark {
             self.hear_mark(twin, mark, now);
@@ -190,6 +194,7 @@ impl Host {
                 };
                 let (choice, answer, bands) = (choice.clone(), answer.and_then(relayed), bands.clone());
                 let (unheard, echoed_by) = (unheard.clone(), self.echoed_by);
+                let unknown = unheard.iter().copied().filter(|&it| self.knows_nothing_of(it as usize, now)).collect();
                 let mut mirror = Mirror {
                     frames,
                     choice,
@@ -199,6 +204,7 @@ impl Host {
                     is_telling,
                     terms,
                     unheard,
+                    unknown,
                     living: living.clone(),
                     mark: mark.clone(),
                     part: self.part,

@@ -18,6 +18,7 @@ mod telling;
 mod tests;
 mod waiting;
 mod wants;
+mod witnesses;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ pub use table::Gist;
 use table::Table;
 pub use wants::MirroredBands;
 use wants::Wants;
+use witnesses::Witnesses;
 
 use crate::budget::Budget;
 use crate::edge::{Channel, Heard, Rhythm};
@@ -47,6 +49,9 @@ pub trait Post: crate::edge::Post {
     /// Names this start of the node.
     fn boot(&self) -> u64;
     fn mirror(&mut self, to: NodeId, mirror: Mirror);
+    /// When anything last came from that node.
+    fn heard(&self, node: NodeId) -> Instant;
+    fn ping(&mut self, node: NodeId);
 }
 
 /// A part, as far as its hosts' traffic goes.
@@ -60,6 +65,8 @@ pub struct Family {
     /// Its other hosts, best first, and how many of them are better than this one.
     pub twins: Vec<NodeId>,
     pub rank: usize,
+    /// The substation controllers of its area.
+    pub depots: Vec<NodeId>,
     /// By *place*: the parts below come first, and then the gateways.
     pub children: Vec<Member>,
 }
@@ -103,6 +110,7 @@ pub struct Host {
     /// When each of them last sent a mirror while children counted on it.
     twins_heard: Vec<Instant>,
     rank: usize,
+    witnesses: Witnesses,
     rhythm: Rhythm,
     table: Table,
     places: Vec<Place>,
@@ -143,14 +151,15 @@ pub struct Host {
     twins_told: Vec<Instant>,
     /// Until when a child, or the parent, needs what it computes.
     needed_until: Instant,
+    needed_since: Instant,
     /// The same, of the parent alone.
     called_until: Instant,
     /// Some child is waiting for readings from after this.
     awaited: Instant,
     /// Its children have been asked for readings from after this.
     awaits: Instant,
-    /// Under a long lease: the first such time of a run that some child has not met.
-    awaits_since: Instant,
+    /// The last time in which the frames of silent children were to be set aside for that.
+    aside: Range<Instant>,
 }
 
 impl Host {
@@ -183,6 +192,7 @@ impl Host {
             twins: Vec::new(),
             twins_heard: Vec::new(),
             rank: family.rank,
+            witnesses: Witnesses::NONE,
             rhythm,
             table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, route, now),
             places: family.children.iter().map(place).collect(),
@@ -208,10 +218,11 @@ impl Host {
             heard_news: Instant::LONG_AGO,
             twins_told: Vec::new(),
             needed_until: Instant::LONG_AGO,
+            needed_since: Instant::LONG_AGO,
             called_until: Instant::LONG_AGO,
             awaited: Instant::LONG_AGO,
             awaits: Instant::LONG_AGO,
-            awaits_since: Instant::LONG_AGO,
+            aside: Instant::LONG_AGO..Instant::LONG_AGO,
         };
         host.set_hosts(family, post);
         // A gateway sends by itself as soon as it has the plan, and none could be given up the sooner for an earlier call.
@@ -254,6 +265,7 @@ impl Host {
                 self.table.forget(gone.node, post.now());
             }
         }
+        self.witnesses.depots = family.depots;
         self.twins_told = vec![Instant::LONG_AGO; family.twins.len()];
         self.twins_heard = vec![Instant::LONG_AGO; family.twins.len()];
         (self.twins, self.rank, self.timers) = (family.twins, family.rank, Earliest::new(self.callers.len()));

@@ -54,6 +54,8 @@ struct Row {
     awaited_since: Option<Instant>,
     /// The last frame that was given up, or replaced by another start's, and when.
     departed: Option<(Heard, Instant)>,
+    /// Whether that is to be taken back, if it still counts.
+    is_aside: bool,
     unproved: Unproved<Arrival>,
 }
 
@@ -104,6 +106,7 @@ impl Table {
             carrier: None,
             awaited_since: None,
             departed: None,
+            is_aside: false,
             unproved: Unproved::NONE,
         };
         let rows = Vec::from_iter(gateways.map(row));
@@ -128,9 +131,10 @@ impl Table {
         table
     }
 
-    /// A part with no gateways below it has none. It is in the tree only to be told the rows of a view.
+    /// See [`Frame::has_readings_of`].
     pub fn has_readings(&self, place: usize) -> bool {
-        self.rows[place].gateways > 0
+        let Row { gateways, held, .. } = &self.rows[place];
+        held.as_ref().map_or(*gateways > 0, |held| held.frame.has_readings_of(*gateways))
     }
 
     pub fn held(&self, place: usize) -> Option<&Heard> {
@@ -170,7 +174,7 @@ impl Table {
     }
 
     /// The last frame of such a child, and when that went.
-    fn given_up(&self, place: usize) -> Option<&(Heard, Instant)> {
+    pub fn given_up(&self, place: usize) -> Option<&(Heard, Instant)> {
         self.rows[place].departed.as_ref().filter(|_| self.has_given_up(place))
     }
 
@@ -224,13 +228,37 @@ impl Table {
     pub fn give_up(&mut self, place: usize, now: Instant) {
         self.drop_frame(place, now);
         self.stop_waiting(place);
-        self.review_at(place, Instant::NEVER);
+    }
+
+    /// The same, until its frame is [taken back](Table::take_back).
+    pub fn set_aside(&mut self, place: usize, now: Instant) {
+        let carrier = self.rows[place].carrier;
+        self.give_up(place, now);
+        (self.rows[place].is_aside, self.rows[place].carrier) = (true, carrier);
+    }
+
+    pub fn is_aside(&self, place: usize) -> bool {
+        self.rows[place].is_aside
+    }
+
+    /// Holds the frame that was set aside, if that still counts, and says whether it does.
+    pub fn take_back(&mut self, place: usize, rhythm: &Rhythm, now: Instant) -> bool {
+        let row = &mut self.rows[place];
+        let was_aside = std::mem::take(&mut row.is_aside);
+        let Some((last, _)) = row.departed.take_if(|(last, _)| was_aside && now - last.frame.oldest < rhythm.limit)
+        else {
+            return false;
+        };
+        let carrier = row.carrier;
+        self.route.hold(place, last.proof(), last.frame.as_of(), last.came);
+        self.put(place, Some(last), carrier);
+        true
     }
 
     /// Waits for each of these children that it has no frame of.
     pub fn wait_for_missing(&mut self, now: Instant, is_awaited: impl Fn(usize) -> bool) {
         for place in 0..self.rows.len() {
-            if self.held(place).is_none() && is_awaited(place) {
+            if self.held(place).is_none() && !self.is_aside(place) && is_awaited(place) {
                 self.wait_for(place, now);
             }
         }
@@ -238,7 +266,7 @@ impl Table {
 
     /// A host that has lost every child has more likely been cut off. So when one is heard again, it waits for the rest.
     pub fn wait_if_empty(&mut self, now: Instant) {
-        if self.oldest.time() == Instant::NEVER && self.frames().all(|held| held.is_none()) {
+        if self.oldest.time() == Instant::NEVER && self.rows.iter().all(|it| it.held.is_none() && !it.is_aside) {
             (0..self.rows.len()).for_each(|place| self.wait_for(place, now));
         }
     }
@@ -334,11 +362,11 @@ impl Table {
 
     fn put(&mut self, place: usize, held: Option<Heard>, carrier: Option<NodeId>) {
         let row = &mut self.rows[place];
-        let dated = held.as_ref().filter(|_| row.gateways > 0);
+        let dated = held.as_ref().filter(|held| held.frame.has_readings_of(row.gateways));
         self.oldest.set(place, dated.map_or(Instant::NEVER, |held| held.frame.oldest));
         self.as_of.set(place, dated.map_or(Instant::NEVER, |held| held.frame.as_of()));
         self.missing = self.missing.wrapping_sub(row.missing());
-        (row.held, row.carrier) = (held, carrier);
+        (row.held, row.carrier, row.is_aside) = (held, carrier, false);
         self.missing = self.missing.wrapping_add(row.missing());
     }
 }

@@ -11,6 +11,7 @@ use crate::timing::TICK;
 
 const GATEWAYS: [NodeId; 2] = [NodeId(1), NodeId(2)];
 const TWINS: [NodeId; 3] = [NodeId(11), NodeId(12), NodeId(13)];
+const DEPOT: NodeId = NodeId(20);
 const PART: Channel = Channel { tree: TreeName(1), child: 9 };
 
 struct Outside {
@@ -19,6 +20,8 @@ struct Outside {
     is_narrow: bool,
     notes: Vec<(NodeId, Note)>,
     mirrors: Vec<(NodeId, Mirror)>,
+    in_reach: Vec<NodeId>,
+    pinged: Vec<NodeId>,
 }
 
 impl crate::edge::Post for Outside {
@@ -59,6 +62,14 @@ impl Post for Outside {
     fn mirror(&mut self, to: NodeId, mirror: Mirror) {
         self.mirrors.push((to, mirror));
     }
+
+    fn heard(&self, node: NodeId) -> Instant {
+        if self.in_reach.contains(&node) { self.now } else { Instant::LONG_AGO }
+    }
+
+    fn ping(&mut self, node: NodeId) {
+        self.pinged.push(node);
+    }
 }
 
 struct Rig {
@@ -84,9 +95,18 @@ impl Rig {
             depth,
             twins: TWINS.into(),
             rank: 1,
+            depots: vec![DEPOT],
             children: GATEWAYS.map(member).into(),
         };
-        let out = Outside { now: Instant(0), hop: TICK / 4, is_narrow: false, notes: Vec::new(), mirrors: Vec::new() };
+        let out = Outside {
+            now: Instant(0),
+            hop: TICK / 4,
+            is_narrow: false,
+            notes: Vec::new(),
+            mirrors: Vec::new(),
+            in_reach: TWINS.into(),
+            pinged: Vec::new(),
+        };
         Rig { host: Host::new(family, &out), out }
     }
 
@@ -129,6 +149,7 @@ impl Rig {
         let end = self.out.now + time;
         while self.out.now < end {
             self.out.now = self.host.next_timer(self.out.now).clamp(Instant(self.out.now.0 + 1), end);
+            self.host.find_witnesses(false, &mut self.out);
             self.host.expire(self.out.now);
             self.host.send(&mut self.out);
         }
@@ -136,6 +157,10 @@ impl Rig {
 
     fn missing(&self) -> Option<u32> {
         self.host.gist(self.out.now).map(|gist| gist.missing)
+    }
+
+    fn takes_one_for_dead(&self) -> bool {
+        self.missing() == Some(1) && !self.host.lacks_the_living()
     }
 
     fn ids(&self) -> Vec<Option<u64>> {
@@ -232,7 +257,7 @@ fn a_twin_gives_a_child_up_only_once_some_host_has_called_it_in_vain() {
 #[test]
 fn a_child_that_replies_to_no_call_is_given_up_at_the_limit() {
     let mut rig = Rig::new();
-    rig.host.set_rhythm(Rhythm { limit: TICK * 17 / 2, ..rig.host.rhythm() });
+    rig.host.set_rhythm(Rhythm { limit: TICK * 17 / 2, last: TICK * 9, ..rig.host.rhythm() });
     rig.hear(1, 6);
     for id in 1..=9 {
         rig.hear(0, id);
@@ -268,13 +293,13 @@ fn a_gateway_on_a_long_link_has_time_to_reply_to_a_second_call() {
         rig.wait(TICK / 20);
     }
     rig.wait(rig.out.hop);
-    assert_ne!(rig.missing(), Some(1));
+    assert!(!rig.takes_one_for_dead());
     rig.wait(TICK);
-    assert_eq!(rig.missing(), Some(1));
+    assert!(rig.takes_one_for_dead());
 }
 
 #[test]
-fn a_gateway_that_misses_its_calls_is_waited_for_while_it_is_heard_under_another_plan() {
+fn a_gateway_that_misses_its_calls_is_not_dead_while_it_is_heard_under_another_plan() {
     for is_heard in [true, false] {
         let mut rig = Rig::new();
         rig.hear(1, 6);
@@ -285,7 +310,7 @@ fn a_gateway_that_misses_its_calls_is_waited_for_while_it_is_heard_under_another
             }
             rig.wait(TICK);
         }
-        assert_eq!(rig.missing(), (!is_heard).then_some(1));
+        assert_eq!(rig.takes_one_for_dead(), !is_heard);
     }
 }
 
@@ -307,16 +332,73 @@ fn a_host_asks_its_twins_for_a_child_that_it_calls_in_vain_and_one_that_hears_it
 }
 
 #[test]
-fn a_child_that_is_heard_is_not_given_up_for_the_age_of_its_readings() {
-    let mut rig = Rig::new();
-    let up = Header::Up(Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() });
-    for id in 1..=30 {
-        rig.hear(0, id);
-        let note = Note::new(PART, up, Some(Dated { age_ms: 1_700, ..rig.frame(id) }));
-        rig.host.hear(1, rig.sender(GATEWAYS[1]), note, &rig.out).unwrap();
-        rig.wait(TICK);
-        assert_eq!(rig.missing(), Some(0));
+fn a_child_that_is_heard_is_never_dead_and_its_old_readings_never_cost_the_others_their_leases() {
+    for (age_ms, is_kept) in [(1_500, true), (1_700, false)] {
+        let mut rig = Rig::new();
+        let up = Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
+        for id in 1..=30 {
+            rig.hear(0, id);
+            let note = Note::new(PART, Header::Up(up), Some(Dated { age_ms, ..rig.frame(id) }));
+            rig.host.hear(1, rig.sender(GATEWAYS[1]), note, &rig.out).unwrap();
+            rig.wait(TICK);
+            assert_eq!((rig.missing(), rig.host.lacks_the_living()), (Some((!is_kept).into()), !is_kept));
+        }
     }
+}
+
+#[test]
+fn a_frame_whose_gateways_are_all_dead_ages_nothing() {
+    for lacks_the_living in [false, true] {
+        let mut rig = Rig::new();
+        let blank = Frame { missing: 1, lacks_the_living, ..Frame::empty(1, rig.out.now) };
+        let up = Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in: TICK.into() };
+        let note = Note::new(PART, Header::Up(up), Some(Dated { age_ms: 900, frame: Arc::new(blank) }));
+        rig.host.hear(1, rig.sender(GATEWAYS[1]), note, &rig.out).unwrap();
+        rig.hear(0, 1);
+        assert_eq!(rig.host.gist(rig.out.now).unwrap().oldest < rig.out.now, lacks_the_living);
+    }
+}
+
+#[test]
+fn a_host_takes_a_child_for_dead_only_if_it_hears_most_of_its_twins_or_a_substation_controller() {
+    let cases = [(&[][..], false), (&TWINS[..1], false), (&TWINS[1..], true), (&[DEPOT][..], true)];
+    for (in_reach, is_dead) in cases {
+        let mut rig = Rig::new();
+        rig.hear(1, 6);
+        rig.out.in_reach = in_reach.into();
+        let said = rig.lacks_the_living(30, |_| {});
+        assert_eq!((rig.missing(), said[29], rig.out.pinged.contains(&DEPOT)), (Some(1), !is_dead, !is_dead));
+        rig.out.in_reach.push(DEPOT);
+        assert!(!rig.lacks_the_living(2, |_| {})[1]);
+    }
+}
+
+#[test]
+fn a_host_that_has_restarted_learns_from_its_twin_how_long_a_dark_gateways_frame_counts() {
+    let [mut restarted, mut twin] = [60_000; 2].map(|ms| Rig::under(Timing::promising_ms(ms)));
+    twin.hear_from(TWINS[1], 1, 6).unwrap();
+    restarted.lacks_the_living(1, |_| {});
+    for (_, mirror) in std::mem::take(&mut restarted.out.mirrors) {
+        twin.host.hear_mirror(twin.sender(TWINS[0]), mirror, twin.out.now).unwrap();
+    }
+    twin.wait(TICK);
+    for (_, mirror) in twin.out.mirrors {
+        restarted.host.hear_mirror(restarted.sender(TWINS[0]), mirror, restarted.out.now).unwrap();
+    }
+    let said = restarted.lacks_the_living(210, |_| {});
+    assert_eq!([10, 190, 209].map(|tick| said[tick]), [true, true, false]);
+}
+
+#[test]
+fn a_silent_childs_frame_is_set_aside_only_while_younger_readings_are_awaited() {
+    let mut rig = Rig::under(Timing::promising_ms(60_000));
+    rig.hear(1, 6);
+    rig.lacks_the_living(25, |_| {});
+    rig.host.await_readings(rig.out.now, rig.out.now);
+    let said = rig.lacks_the_living(9, |_| {});
+    assert_eq!((said[0], said[6], said[8], rig.ids()[1]), (true, true, false, Some(6)));
+    let said = rig.lacks_the_living(40, |rig| rig.host.await_readings(rig.out.now, rig.out.now));
+    assert!(said.contains(&true) && said.windows(9).all(|ticks| ticks.contains(&false)), "{said:?}");
 }
 
 #[test]
@@ -527,7 +609,7 @@ impl Rig {
             self.hear(0, 1 + self.out.now.0 as u64);
             second(self);
             self.wait(TICK);
-            self.host.lacks_the_living(self.out.now)
+            self.host.lacks_the_living()
         }))
     }
 
@@ -587,12 +669,12 @@ fn a_gateway_that_is_given_up_is_called_just_before_outputs_would_do_without_it(
 fn under_a_long_lease_a_child_is_called_in_time_though_its_frame_is_older_here_than_it_knows() {
     let mut rig = Rig::under(Timing::promising_ms(60_000));
     for (place, age_ms) in [(0, 10_000), (1, 0)] {
-        let due_in = Duration::from_secs(56).into();
+        let due_in = Duration::from_secs(38).into();
         let up = Up { number: 1, kind: Kind::Plain, is_chosen: true, is_unserved: false, due_in };
         let note = Note::new(PART, Header::Up(up), Some(Dated { age_ms, ..rig.frame(1) }));
         rig.host.hear(place, rig.sender(GATEWAYS[place]), note, &rig.out).unwrap();
     }
-    rig.wait(Duration::from_millis(49_500));
+    rig.wait(Duration::from_millis(29_700));
     let is_called = |gateway| rig.out.notes.iter().any(|(to, note)| *to == gateway && note.is_call());
     assert_eq!(GATEWAYS.map(is_called), [true, false]);
 }

@@ -1,20 +1,26 @@
 //! Which children a host has, which it waits for, and when it gives one up.
 //!
-//! An old frame does not show that a child's readings are missing: they may only be slow on their way. So a child is given up
-//! only if it is also *silent*: it is overdue, and has had time to reply to this host's calls. Until then its frame is kept for as
-//! long as it could hold a lease, and after that the host gives no answer.
+//! The whole tree has one budget of time, its [`Rhythm`]. A child's last frame counts until the `limit`. An old frame does not show that
+//! its readings are missing, since they may only be slow on their way. So the child is given up then only if it is also *silent*: it is
+//! overdue, and has had time to reply to this host's calls. But no reply keeps the frame beyond the `last` age at which this host's own
+//! could still save the others' leases. Whether a child that is given up is *dead* is for `living` to say.
+//!
+//! Under a long lease a silent child's frame counts for many seconds, and no answer is any younger. So while some output
+//! waits for younger readings, that frame is *set aside* for a moment.
 
 use std::time::Duration;
 
 use super::caller::Caller;
-use super::{Gist, Host, Place, Post};
+use super::{Gist, Host, Life, Place, Post};
 use crate::Instant;
 use crate::edge::{Heard, Rhythm, Stranger};
 use crate::link::Sender;
-use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, RESERVE, TICK};
+use crate::timing::{LATE, LEAST_LIMIT, PATIENCE, RESERVE, RETRY, TICK};
 
-/// No lease could be served over a link that is slower than this, so a child whose notes take longer counts as silent.
-pub(super) const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
+/// The usual lease could not be served over a link that is slower than this.
+const SLOWEST_NOTE: Duration = LATE.saturating_mul(2);
+/// Frames are set aside for no longer at a time. No output fails safe for want of them so soon.
+const ASIDE: Duration = Duration::from_millis(1_500);
 /// A gateway tries every host by itself, and is silent this long after the first call, if it has had time to reply to a second.
 const GATEWAYS_SILENCE: Duration = Duration::from_millis(500);
 
@@ -38,7 +44,9 @@ impl Host {
         }
         self.needed_until = self.needed_until.max(until);
         if !was_needed && now < until {
+            self.needed_since = now;
             self.arm(0..self.callers.len(), now);
+            (0..self.places.len()).for_each(|place| self.review(place, now));
         }
     }
 
@@ -46,11 +54,16 @@ impl Host {
         now < self.needed_until
     }
 
+    /// A child whose notes take longer counts as silent.
+    pub(super) fn slowest_note(&self) -> Duration {
+        SLOWEST_NOTE + self.rhythm.timing.beyond_usual() / 8
+    }
+
     /// A note of this child has come, or a twin has mirrored a new frame of it.
     pub(super) fn hear_of(&mut self, place: usize, sender: Sender, age_ms: Option<u32>, now: Instant) {
-        let (place, transit) = (&mut self.places[place], now - sender.sent);
+        let (slowest, place, transit) = (self.slowest_note(), &mut self.places[place], now - sender.sent);
         match age_ms.map(|millis| transit + Duration::from_millis(millis.into())) {
-            _ if transit >= SLOWEST_NOTE => {}
+            _ if transit >= slowest => {}
             Some(age) if age < self.rhythm.timing.lease() => place.called = Instant::NEVER,
             _ => place.had_no_frame = now,
         }
@@ -58,13 +71,11 @@ impl Host {
 
     /// A twin has called this child in vain. A host that nobody needs calls no child, and takes its twin's word.
     pub(super) fn hear_that_a_twin_lacks(&mut self, place: usize, now: Instant) -> Result<(), Stranger> {
-        let Place { due, called, .. } = *self.places.get(place).ok_or(Stranger)?;
-        if now < due {
+        if now < self.places.get(place).ok_or(Stranger)?.due {
             self.outbox.add(place, now);
             self.outbox.hurry(now + TICK / 2);
         } else if self.table.awaited_since(place).is_some() {
-            self.places[place].called = called.min(now);
-            self.review(place, now);
+            self.note_no_reply(place, now);
         }
         Ok(())
     }
@@ -74,24 +85,37 @@ impl Host {
         if now < self.places[place].due_beside(self.table.held(place), &self.rhythm) {
             return;
         }
-        self.places[place].called = self.places[place].called.min(now);
+        self.note_no_reply(place, now);
         self.last_call = now;
         self.outbox.called.insert(place as u32);
         // One that is already missing is worth no mirror of its own.
         if !self.table.has_given_up(place) {
             self.outbox.hurry(now + TICK / 2);
-            self.review(place, now);
         }
+    }
+
+    /// Some host has just called it. If it is well overdue, this host may be the one that is cut off.
+    fn note_no_reply(&mut self, place: usize, now: Instant) {
+        let called = self.places[place].called.min(now);
+        if called < now || self.table.held(place).is_none() {
+            self.witnesses.need_one_since(called);
+        }
+        self.places[place].called = called;
+        self.review(place, now);
     }
 
     /// Readings from after this have been asked for, and the next beat may be far off. Each child's frame is then due.
     pub(super) fn hurry(&mut self, after: Instant, now: Instant) {
-        if self.table.gist(now).as_of >= self.awaits_since || after - self.awaits > 2 * PATIENCE {
-            self.awaits_since = after;
+        // The time that was asked for is the same at every site, so they all set their frames aside together.
+        if after >= self.aside.end {
+            let from = after.max(self.aside.end + RETRY);
+            self.aside = from..from + ASIDE;
         }
-        for (place, held) in self.places.iter_mut().zip(self.table.frames()) {
-            if let Some(held) = held.filter(|held| held.frame.as_of() < after) {
-                place.due = place.due.min(after.max(now) + 2 * TICK + held.frame.descent() * 2);
+        for place in 0..self.places.len() {
+            if let Some(held) = self.table.held(place).filter(|held| held.frame.as_of() < after) {
+                let due = after.max(now) + 2 * TICK + held.frame.descent() * 2;
+                self.places[place].due = self.places[place].due.min(due);
+                self.table.review_at(place, now);
             }
         }
     }
@@ -101,7 +125,7 @@ impl Host {
     pub(super) fn is_too_slow_to_wait_for(&self, place: usize, sender: Sender, post: &impl Post) -> bool {
         let (now, hop) = (post.now(), post.hop(sender.id));
         let is_merely_long = hop < self.rhythm.of_child(hop, Duration::ZERO).too_slow;
-        let slowest = if is_merely_long { SLOWEST_NOTE.max(hop + TICK) } else { SLOWEST_NOTE };
+        let slowest = if is_merely_long { self.slowest_note().max(hop + TICK) } else { self.slowest_note() };
         now - sender.sent >= slowest && self.places[place].is_gateway && now >= self.silent_from(place)
     }
 
@@ -133,48 +157,82 @@ impl Host {
     }
 
     /// From when the child is missing, unless it is heard of first.
-    fn missing_from(&self, place: usize) -> Instant {
-        let too_old = match self.table.held(place) {
+    fn missing_from(&self, place: usize, now: Instant) -> Instant {
+        match self.table.held(place) {
             // It ages no lease, and no answer has to wait for its next frame.
-            Some(held) if !self.table.has_readings(place) => return held.frame.oldest + self.lease(),
-            // Some output has asked again and again for younger readings, and cannot move until it has them.
-            Some(held) if held.frame.as_of() < self.awaits_since && self.awaits - self.awaits_since >= LEAST_LIMIT => {
-                self.awaits.min(held.frame.oldest + self.rhythm.limit)
+            Some(held) if !self.table.has_readings(place) => held.frame.oldest + self.lease(),
+            Some(held) => {
+                let too_old = held.frame.oldest + self.rhythm.limit;
+                self.lost_from(place, too_old).min(self.too_far_from(place)).min(self.spent_from(held, now))
             }
-            Some(held) => held.frame.oldest + self.rhythm.limit,
-            None => self.table.awaited_since(place).unwrap_or(Instant::LONG_AGO) + self.rhythm.first_wait(),
-        };
+            None => {
+                let since = self.table.awaited_since(place).unwrap_or(Instant::LONG_AGO);
+                self.lost_from(place, since + self.rhythm.first_wait())
+            }
+        }
+    }
+
+    /// From when nothing more is to be hoped for from a child whose frame is `too_old` from then.
+    pub(super) fn lost_from(&self, place: usize, too_old: Instant) -> Instant {
         let silent_from = self.silent_from(place).max(too_old);
         // It may have just started, or another of its hosts may be taking over. But it may never have a frame to give.
-        let missing_from = (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE);
-        missing_from.min(self.too_far_from(place))
+        (self.places[place].had_no_frame + LEAST_LIMIT).clamp(silent_from, silent_from + PATIENCE)
+    }
+
+    /// From when the frame would cost the others their leases. A twin that has only just been needed may merely have lost mirrors.
+    fn spent_from(&self, held: &Heard, now: Instant) -> Instant {
+        let from = (held.frame.oldest + self.rhythm.last).max(self.needed_since + TICK);
+        if self.rhythm.last < self.lease() && now < self.needed_until { from } else { Instant::NEVER }
     }
 
     /// A gateway whose round trip is too long for any lease keeps one note in flight, so its next frame may be a whole lease off.
     /// It is not waited for once the others have only their reserve left, unless the delay is a queue that they share.
-    fn too_far_from(&self, place: usize) -> Instant {
+    pub(super) fn too_far_from(&self, place: usize) -> Instant {
         let Place { ref callers, is_gateway, .. } = self.places[place];
-        let is_too_far = |it: &Caller| it.hop >= 2 * SLOWEST_NOTE && it.delay_of_calls().is_zero();
+        let is_too_far = |it: &Caller| it.hop >= 2 * self.slowest_note() && it.delay_of_calls().is_zero();
         let held =
             self.table.held(place).filter(|_| is_gateway && self.callers[callers.clone()].iter().any(is_too_far));
         held.map_or(Instant::NEVER, |held| held.frame.oldest + self.lease() - RESERVE)
     }
 
-    fn review(&mut self, place: usize, now: Instant) {
-        let lapses = self.table.held(place).map_or(Instant::NEVER, |held| held.frame.oldest + self.lease());
-        self.table.review_at(place, self.missing_from(place).min(lapses).max(now));
+    /// From when its frame stands in the way of the readings that are awaited.
+    fn aside_from(&self, place: usize, now: Instant) -> Instant {
+        let (until, from) = (self.aside.end, self.silent_from(place).max(self.aside.start).max(now));
+        let is_in_the_way = |held: &Heard| {
+            (held.frame.as_of() < self.awaits && until < held.frame.oldest + self.rhythm.limit)
+                && self.table.has_readings(place)
+        };
+        if from < until && self.table.held(place).is_some_and(is_in_the_way) { from } else { Instant::NEVER }
     }
 
-    /// Gives up each child that is missing, and drops each frame that is older than a lease.
+    /// Has the child looked at again when anything is next to become of it.
+    pub(super) fn review(&mut self, place: usize, now: Instant) {
+        let next = if self.table.has_given_up(place) {
+            let back = if self.table.is_aside(place) { self.aside.end } else { Instant::NEVER };
+            self.review_life(place, now).min(back)
+        } else {
+            let lapses = self.table.held(place).map_or(Instant::NEVER, |held| held.frame.oldest + self.lease());
+            self.missing_from(place, now).min(self.aside_from(place, now)).min(lapses)
+        };
+        self.table.review_at(place, next.max(now));
+    }
+
+    /// Gives up each child that is missing, sets frames aside and takes them back, and drops each that is older than a lease.
     pub fn expire(&mut self, now: Instant) {
         self.table.take_what_was_put_off(&self.rhythm, now);
         while let Some(place) = self.table.due_for_review(now) {
-            if now >= self.missing_from(place) {
+            if self.table.has_given_up(place) {
+                if !self.aside.contains(&now) && self.table.take_back(place, &self.rhythm, now) {
+                    self.places[place].life = Life::NONE;
+                }
+            } else if now >= self.missing_from(place, now) {
+                self.doubt_its_death(place, Instant::LONG_AGO, now);
                 self.table.give_up(place, now);
                 self.arm(self.places[place].callers.clone(), now);
-                continue;
-            }
-            if self.table.held(place).is_some_and(|held| now - held.frame.oldest >= self.lease()) {
+            } else if now >= self.aside_from(place, now) {
+                self.doubt_its_death(place, self.counts_until(place), now);
+                self.table.set_aside(place, now);
+            } else if self.table.held(place).is_some_and(|held| now - held.frame.oldest >= self.lease()) {
                 self.table.drop_frame(place, now);
             }
             self.review(place, now);
@@ -206,7 +264,7 @@ impl Host {
             let is_current = !self.places[place].is_gateway || caller.takes_our_bands(held?.came);
             let hop = match caller.hop {
                 hop if is_current => hop.max(first),
-                hop if hop < SLOWEST_NOTE || held?.came - caller.heard < self.lease() => first,
+                hop if hop < self.slowest_note() || held?.came - caller.heard < self.lease() => first,
                 _ => TICK / 4,
             };
             Some((hop, held?.frame.descent()))

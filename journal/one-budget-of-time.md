@@ -1,0 +1,58 @@
+# One budget of time for the whole tree
+
+**The problem.** A gateway was given up too soon, which lifts a cut, or too late, which fails the healthy safe. Testers (models) who wrote none of the code showed eight forms of that at `d9c0dde5`.
+One moment had answered two questions: when a frame stops dating the others' leases, and when its gateway counts as dead. Each exception that moved that moment for one of them was wrong for the other.
+
+**The choice.** They are now apart. `host/waiting.rs` says when a frame goes, and `host/living.rs` whether its child is dead. Between the two the answer lacks the living, so outputs stay or tighten.
+
+| a frame goes | its child is dead |
+| --- | --- |
+| at the `limit`, if the child is silent | once no host has a frame of it that counts, under any plan, |
+| at the `last` age that could still save the others' leases, whatever the child replies | and it has left calls unanswered, |
+| for 1.5 s, if it is silent and some output waits for younger readings | and the host has had witnesses since the first call. |
+
+## The reserve of a long lease
+
+It was 1.5 s at most. Where a gateway dies each second, every answer is as old as the limit, so the healthy had 2.4 s of a minute. It is now a third of the lease.
+
+| option | why not |
+| --- | --- |
+| A quarter. | An answer would be as old as is allowed when it was made, so each gateway would need every one. The twelfth between a third and a quarter is the time between renewals. |
+| A quarter, with gateways given up together on the beat. | It saves calm bytes. But a frame from just before the beat would count for only a sixth of the lease, and every site of a tree would have to keep one phase. Not built. |
+| Call a gateway alive until its lease ends, though its frame goes at the limit. | In a large scope some gateway always would be, and no value could ever loosen. |
+
+The beat has to fall with the limit, from 47 s to 29.5 under a lease of 60, since a gateway that is dark on the beat is still to have a sixth of the lease in which to come back.
+
+## Younger readings, beside a frame that counts
+
+A state's next jump needs readings from after its last, and a dark gateway's frame is older. Such a gateway used to be called dead after 1.1 s of asking, which is how a fact lifted a cut.
+
+| option | why not |
+| --- | --- |
+| Keep the frame. | A trip would wait for up to 40 s. |
+| Give it up for good, as one that lives. | One request would keep every output of the scope from loosening for 40 s. And a state could not tell a reset that is for want of the gateway from one that is not. |
+| Date it anew, as the newest that any host has. | A twin that is cut off may have a newer one, so dates would prove no order. |
+| **Set it aside, and take it back.** | The output hears the command with the frame, and then the same command on younger readings without it. If the two differ it stays as it is. |
+
+Absence raises no floor, so the frame is in order when it comes back. At first the second command waited as one that is for want of a gateway, for longer than the frame was aside, and the latch was never released.
+
+## Hosts that never had the frame
+
+A twin says for how long its frame counts, and a controller tells a new tree what its old ones hold. The twin does not pass the frame on: that would outlive the revocation of whoever had carried it.
+
+If every host has restarted, only the gateways remember. No host could rightly give up a gateway that an answer covered until that answer is late, so each output remembers its fullest answer, and believes no lesser one sooner.
+That is exact only while no other gateway is dark, which is why hosts keep count as well. Two mistakes in it were caught by old tests. An old plan whose scope is smaller kept refreshing its full answer, and so belied the new plan past its deadline.
+And a brief fact's plan was belied by the plan after it. An answer of another plan now shows nothing once its readings are from after this one began.
+
+## Witnesses
+
+A pole that hears one gateway and no controller cannot tell dead gateways from its own isolation. It pings its twins and its area's substation controllers at its second call, and needs most of the hosts or one substation controller.
+Mirrors could have carried that, but a substation controller need not be a host, and an idle twin sends none.
+
+A substation controller needs no witness. It could be the island, but it is also what outlasts a blackout, and then it is alone with the gateways that are left.
+
+## What is left
+
+- With a substation controller as its island, a gateway still does without the living.
+- A deploy that changes what gateways send cannot use a dark gateway's frame. Outputs that it would loosen fail safe at its deadline, until that frame no longer counts.
+- Under the usual lease, a value that loosens without a dead gateway can still fail safe for a moment if that gateway's meter was slow, since its silence is shown after its frame has gone.
