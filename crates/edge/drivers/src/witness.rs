@@ -43,7 +43,7 @@ pub struct Witness {
     pub sight: (Sight, Duration),
     /// When its device last showed a sign of life, if it gives any. A logger that has lost its inverter keeps what it is written.
     pub alive: Option<Duration>,
-    /// For an output that bounds it: the device's power, and when that was noted.
+    /// For an output that bounds it: the device's power, and when that was measured.
     power: Option<(Number, Duration)>,
     /// Its rating in kW, or else what it last produced with leave to. No maximum will do, since one wild reading would stay in that.
     size: Number,
@@ -66,8 +66,9 @@ impl Witness {
         Some(self.size).filter(|&size| size > Number::ZERO)
     }
 
-    pub fn has_a_power(&self) -> bool {
-        self.power.is_some()
+    /// When its power was, if that still counts.
+    pub fn measured(&self, now: Duration) -> Option<Duration> {
+        self.power.map(|(_, at)| at).filter(|&at| now < at + POWER_LIFE)
     }
 
     pub fn forget_power(&mut self) {
@@ -91,9 +92,12 @@ impl Witness {
         (now < at + POWER_LIFE && kw.to_f64() < setpoint.to_f64() - error).then_some(kw)
     }
 
-    /// Whether no ramp can explain its power.
+    /// Whether no ramp can explain its power. A slow meter's stands for long, and says nothing of the time since.
     pub fn has_long_exceeded(&self, now: Duration) -> bool {
-        self.excess.is_some_and(|(since, limit)| now >= since + LONGEST_RAMP && self.power_above(limit, now).is_some())
+        let measured = self.measured(now).map(|at| self.alive.map_or(at, |alive| alive.min(at)));
+        self.excess.is_some_and(|(since, limit)| {
+            measured >= Some(since + LONGEST_RAMP) && self.power_above(limit, now).is_some()
+        })
     }
 
     /// Of an output that has needed no request since `arrived`, or only those for later values, of which `sent` is the last.
@@ -147,6 +151,19 @@ mod tests {
         assert_eq!(witness.power_above(Number::ZERO, later), Some(Number::ONE));
         witness.note_idle(later);
         assert_eq!(witness.power_above(Number::ZERO, later), None);
+    }
+
+    #[test]
+    fn a_power_that_has_not_been_measured_again_is_not_blamed() {
+        let (mut witness, later) = (Witness::default(), Duration::from_secs(60));
+        witness.note_power(Number::ONE, None, Some(Number::ZERO), Duration::ZERO);
+        assert!(!witness.has_long_exceeded(later));
+        // A logger gives the same registers at each poll.
+        witness.note_power(Number::ONE, None, Some(Number::ZERO), later);
+        for (alive, is_blamed) in [(Duration::ZERO, false), (later, true)] {
+            witness.alive = Some(alive);
+            assert_eq!(witness.has_long_exceeded(later), is_blamed);
+        }
     }
 
     #[test]

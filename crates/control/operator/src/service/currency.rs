@@ -23,24 +23,31 @@ pub const SHARED_FOR: Duration = Duration::from_millis(500);
 /// Why this keeper may lack what was saved. `None` if it has shown that it does not.
 pub type Doubt = Option<String>;
 
-/// The last answer to that, and until when it serves.
+/// The last answer to that, with when it was asked for, or if it is a doubt, when it came.
 #[derive(Default)]
 pub struct Currency(Mutex<Option<(Instant, Doubt)>>);
 
 impl Currency {
     /// With no doubt, a snapshot that is taken after this has all that was saved [`SHARED_FOR`] before the call.
     pub async fn doubt(&self, api: &Api) -> Doubt {
+        self.doubt_within(api, SHARED_FOR).await
+    }
+
+    /// With no time at all, it rests on no clock, which may have stood still while this keeper's machine was paused.
+    pub async fn doubt_within(&self, api: &Api, time: Duration) -> Doubt {
         let (asked, mut last) = (Instant::now(), self.0.lock().await);
-        if let Some((_, doubt)) = last.as_ref().filter(|(until, _)| asked < *until) {
+        let serves =
+            |(at, doubt): &&(Instant, Doubt)| asked < *at + if doubt.is_none() { time } else { Duration::ZERO };
+        if let Some((_, doubt)) = last.as_ref().filter(serves) {
             return doubt.clone();
         }
         let began = Instant::now();
-        let (until, doubt) = match timeout(ANSWER_WITHIN, api.ask(Input::ReadAnywhere)).await {
-            Ok(Ok(Ok(_))) => (began + SHARED_FOR, None),
+        let (at, doubt) = match timeout(ANSWER_WITHIN, api.ask(Input::ReadAnywhere)).await {
+            Ok(Ok(Ok(_))) => (began, None),
             Ok(Ok(Err(unavailable))) => (Instant::now(), Some(because(&unavailable.reason))),
             Ok(Err(_)) | Err(_) => (Instant::now(), Some(because("too few of the other keepers answer this one"))),
         };
-        last.insert((until, doubt)).1.clone()
+        last.insert((at, doubt)).1.clone()
     }
 }
 

@@ -57,7 +57,7 @@ pub struct Patience {
 /// The overrides in force, as far as this keeper knows. Unless a leader has just confirmed the list, it says `not_current`.
 #[utoipa::path(get, path = "/v1/overrides", responses((status = 200, body = Overrides), (status = 503, body = Answer)))]
 pub async fn overrides(State(api): State<Api>, _: Caller) -> Result<Json<Overrides>, Refusal> {
-    let (_, doubt) = api.snapshot().await?;
+    let (_, doubt) = api.snapshot_within(Duration::ZERO).await?;
     let listed = api.ask(Input::Overrides).await?;
     Ok(Json(Overrides { not_current: doubt.or(listed.not_current), ..listed }))
 }
@@ -80,7 +80,7 @@ pub async fn confirmations(
         let ask = async || api.ask(|reply| Input::Headcount(count.headcount, reply)).await?.ok_or_else(unknown);
         // The gateways are asked at once, but the devices are listed only when this keeper has caught up, or failed to.
         ask().await?;
-        let (snapshot, doubt) = api.snapshot().await?;
+        let (snapshot, doubt) = api.snapshot_within(Duration::ZERO).await?;
         let is_growing = snapshot.are_overrides_spreading;
         let job = ask().await?;
         let doubt = doubt.or((is_growing && !job.is_for_all()).then(|| GROWING.to_owned()));

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
+use std::time::Duration;
 use std::time::Instant;
 
 use axum::body::Body;
@@ -221,7 +222,12 @@ impl Api {
 
     /// This keeper's own ledger, and why that may be out of date.
     pub async fn snapshot(&self) -> Result<(Snapshot, currency::Doubt), Refusal> {
-        let doubt = self.currency.doubt(self).await;
+        self.snapshot_within(currency::SHARED_FOR).await
+    }
+
+    /// With no doubt, it has all that was saved so long before the call.
+    pub async fn snapshot_within(&self, time: Duration) -> Result<(Snapshot, currency::Doubt), Refusal> {
+        let doubt = self.currency.doubt_within(self, time).await;
         let snapshot = self.ask(Input::Snapshot).await?;
         let doubt = doubt.or_else(|| currency::doubt_after_a_loss(&snapshot));
         Ok((snapshot, doubt))

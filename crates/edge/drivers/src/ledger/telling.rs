@@ -63,9 +63,18 @@ impl Entry {
                 let is_judged = output == DISCHARGE && evidence.at_best != Standing::Unknown;
                 let shortfall = |by: &Witness| by.power_below(evidence.value, now()).filter(|_| is_judged);
                 // What a meter read before the write says nothing against a later power of the device's own.
-                let meter = meter.as_deref().filter(|(_, at)| *at >= since || !witness.has_a_power());
+                let meter = meter.as_deref().filter(|(_, at)| *at >= since || witness.measured(now()).is_none());
                 let metered = meter.and_then(|(it, _)| it.power_above(evidence.value, now()).or(shortfall(it)));
-                Evidence { rival: evidence.rival.or(shortfall(witness)).or(metered), taken: *taken, ..evidence }
+                let rival = evidence.rival.or(shortfall(witness)).or(metered);
+                let measured = witness.measured(now()).max(meter.and_then(|(it, _)| it.measured(now())));
+                match evidence.at_best {
+                    _ if rival.is_some() || measured.is_none_or(|at| at >= since) => {
+                        Evidence { rival, taken: *taken, ..evidence }
+                    }
+                    // Its power agrees, but is from before the write.
+                    Standing::Seen => Evidence { at_best: Standing::Unknown, ..evidence },
+                    _ => evidence,
+                }
             }
             (None, Some(Status::Unsupported(_))) => Evidence { at_best: Standing::Contradicted, ..Evidence::default() },
             (None, _) => Evidence::default(),
@@ -129,9 +138,9 @@ impl Ledger {
 
     /// This power may show that its device does not obey an output that bounds it. Nothing is told yet, since the new
     /// power must not be judged with an old sight.
-    pub fn note_power(&self, device: &DeviceName, kw: Number, rated_kw: Option<Number>) {
+    pub fn note_power(&self, device: &DeviceName, kw: Number, rated_kw: Option<Number>, taken: Duration) {
         self.for_each_bound_of_power(device, |findings, bound| match bound {
-            Some(limit) => findings.witness.note_power(kw, rated_kw, limit, now()),
+            Some(limit) => findings.witness.note_power(kw, rated_kw, limit, taken),
             None => findings.witness.forget_power(),
         });
     }

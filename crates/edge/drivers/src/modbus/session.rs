@@ -260,7 +260,7 @@ impl<E: Equipment> Session<E> {
         }
         let claimed_kw = || self.equipment.claimed_kw().filter(|&kw| kw > Number::ZERO);
         if let Some(kw) = poll.samples.iter().find_map(|sample| sample.power("kw")).or_else(claimed_kw) {
-            self.seat.ledger.note_power(&self.seat.unit.device, kw, self.equipment.rated_kw());
+            self.seat.ledger.note_power(&self.seat.unit.device, kw, self.equipment.rated_kw(), now());
             self.writer.is_idle = kw.to_f64() <= LEAST_POWER_ERROR_KW;
         } else if poll.samples.is_empty() && poll.withheld.is_some() {
             self.seat.ledger.note_idle(&self.seat.unit.device);

@@ -207,8 +207,8 @@ impl Server {
                 });
                 let mut samples = samples.collect::<Result<Vec<_>>>()?;
                 samples.retain(|sample| client.offers(&sample.device));
-                for (device, kw) in samples.iter().filter_map(|it| Some((&it.device, it.power("kw")?))) {
-                    self.ledger.note_power(device, kw, None);
+                for (sample, kw) in samples.iter().filter_map(|it| Some((it, it.power("kw")?))) {
+                    self.ledger.note_power(&sample.device, kw, None, sample.taken);
                 }
                 for sample in samples.iter().filter(|it| it.power("kw").or(it.power("limit_kw")).is_some()) {
                     let limit = (sample.device.clone(), LIMIT.into());

@@ -483,3 +483,19 @@ fn a_power_that_another_client_observes_contradicts_a_limit_that_is_read_back() 
         until(|| gateway.drain().evidence.last().is_some_and(|it| it.standing(Allowed::NO_POWER) == standing));
     }
 }
+
+#[test]
+fn a_power_from_before_a_write_keeps_its_read_back_from_confirming_it() {
+    let (folder, mut gateway) = start();
+    let (mut client, before) = (Client::offering(&folder, "d/a"), now().as_secs_f64());
+    gateway.drivers.write(with_failsafe_of_zero(rule("a", "limit", 0.0, LONG)));
+    gateway.drivers.watch(name("a"), "limit".into());
+    client.receive();
+    client.send(readings("d/a", before, 0.0));
+    client.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 0}));
+    client.send(readings("d/a", before, 0.0));
+    until(|| gateway.count("a") == 2);
+    assert!(gateway.drain().evidence.iter().all(|it| it.at_best != Seen));
+    client.send(readings("d/a", now().as_secs_f64(), 0.0));
+    until(|| gateway.drain().evidence.last().is_some_and(|it| it.at_best == Seen));
+}
