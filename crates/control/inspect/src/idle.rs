@@ -9,10 +9,12 @@ use std::sync::Arc;
 use poletop_controller::inspect::Question;
 use poletop_language::{CONTROLLER, Home, Program, Type};
 use poletop_plan::NodeId;
+use poletop_protocol::timing::PATIENCE;
 
 use crate::Inspector;
 use crate::post::Inquiry;
 use crate::readings::Device;
+use crate::readings::may_count;
 use crate::survey::{Picture, Told};
 use crate::world::{Atlas, SiteIndex};
 
@@ -28,7 +30,7 @@ impl Idle {
     /// Of one with no report: whether it is known not to be running.
     pub fn is_silent(&self, gateway: NodeId) -> bool {
         let mut surveys = self.0.get(&gateway).into_iter().flatten().filter_map(|(inquiry, _)| inquiry.survey());
-        self.has_a_contacts_word(gateway) && !surveys.any(|survey| survey.living.contains(&gateway))
+        self.has_a_contacts_word(gateway) && !surveys.any(|survey| may_count(survey, gateway, PATIENCE))
     }
 
     fn has_a_contacts_word(&self, gateway: NodeId) -> bool {

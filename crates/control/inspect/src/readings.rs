@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
+use poletop_controller::inspect::Survey;
 use poletop_language::{Program, Readings, Relation, RelationId, Role};
 use poletop_plan::NodeId;
 use poletop_protocol::report::{Reading, Report};
+use poletop_protocol::timing::PATIENCE;
 
 use crate::Inspector;
 use crate::api::Freshness;
@@ -81,6 +84,10 @@ impl Inspector {
         let idle = inputs().filter(|device| world.sites[device.site].gateway(device.gateway).is_none());
         let idle = self.ask_the_idle(picture, idle.map(|it| (it.gateway, it.site, world.home_of(program, it))));
 
+        let lease_of = |input: &Relation| {
+            let readers = world.programs.iter().filter(|it| it.inputs_known_as(input.known_name()).next().is_some());
+            readers.map(|it| it.timing.lease()).max().unwrap_or(PATIENCE)
+        };
         let mut live = Live::default();
         for &Device { relation, id, site, gateway } in inputs() {
             let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(|| idle.report(gateway))
@@ -88,7 +95,7 @@ impl Inspector {
                 let surveys = picture.surveys_at(site).filter(|it| it.reports.contains_key(&gateway));
                 // Nobody has asked it, or some host that has still hears it.
                 let is_unknown = surveys
-                    .map(|survey| survey.living.contains(&gateway))
+                    .map(|survey| may_count(survey, gateway, lease_of(&relations[relation])))
                     .max()
                     .unwrap_or_else(|| !idle.is_silent(gateway));
                 live.unknown.extend(is_unknown.then_some(gateway));
@@ -111,6 +118,12 @@ impl Inspector {
         }
         live
     }
+}
+
+/// Whether a silent gateway's readings are not known, and need not be missing. Its hosts count them for a lease. And it may
+/// have gone to a standby, whose survey was taken too early to show that, so there is time for this survey and for that one's age.
+pub fn may_count(survey: &Survey, gateway: NodeId, lease: Duration) -> bool {
+    survey.silences_s.get(&gateway).is_some_and(|&seconds| Duration::from_secs(seconds.into()) < lease + 2 * PATIENCE)
 }
 
 /// The state that the gateway would have under this program. It stays if its name and columns do, clamped to its new

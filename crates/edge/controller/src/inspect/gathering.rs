@@ -16,15 +16,12 @@ use poletop_protocol::history::{Cursor, Pace, Page};
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
-use poletop_protocol::timing::{PATIENCE, REPEAT};
+use poletop_protocol::timing::REPEAT;
 
 use super::{Checkup, SiteSurvey, Survey};
 use crate::outside::Outside;
 use crate::{Instant, Remote};
 
-/// A gateway that was heard this lately may have gone to a standby, whose survey was taken too early to show that. It allows a
-/// lease for the failover, one for this survey, and one for the age of the standby's, which a keeper may have kept.
-const LIVING_FOR: Duration = PATIENCE.saturating_mul(3);
 /// A gateway is silent when it has been asked this often. If a tenth of datagrams are lost, one report in 4,000 is.
 const TRIES: u32 = 5;
 /// However slow its link, a gateway is asked again after this long, so that the keeper is still waiting at the end.
@@ -228,8 +225,8 @@ impl Gatherings {
         let mut done: Vec<_> = self.all.extract_if(.., |it| it.awaited.is_empty()).collect();
         for Gathering { survey, .. } in &mut done {
             let silent = survey.reports.iter().filter(|(_, report)| report.is_none()).map(|(&gateway, _)| gateway);
-            survey.living =
-                silent.filter(|&it| out.links.heard(it).is_some_and(|at| out.now - at < LIVING_FOR)).collect();
+            survey.silences_s =
+                silent.filter_map(|it| Some((it, (out.now - out.links.heard(it)?).as_secs() as u32))).collect();
         }
         self.due.into_iter().filter(|_| !self.all.is_empty()).for_each(|due| out.wake_by(due));
         done

@@ -88,8 +88,8 @@ pub struct Survey {
     pub sites: Vec<SiteSurvey>,
     /// For each gateway that was asked. A silent one has none.
     pub reports: BTreeMap<NodeId, Option<Report>>,
-    /// Those of the silent that have sent something else lately. Their readings are not known, and need not be missing.
-    pub living: Vec<NodeId>,
+    /// How long ago each of the silent last sent anything, if it ever has.
+    pub silences_s: BTreeMap<NodeId, u32>,
     /// Of the controller's own key.
     pub key_generation: KeyGeneration,
 }
