@@ -33,4 +33,13 @@ It assumes that a driver sends a report again only if that is the meter's last, 
 
 ## What it cost
 
-The median calm gateway of the simulated village, behind a NAT, has 36.5 B/s at `lease 10 s` and 16.9 B/s at `lease 60 s`. That includes the receipts and the answered keepalives.
+Each is one simulation on `generate lakeshore --controllers 12 --seed 7`, with standard links. `calm` ran for 300 s behind a NAT that forgets in 30 s. None had a fail-safe.
+The second column also has the [receipts](bugs/a-blip-lost-a-cut-until-the-next-renewal.md) and the [answered keepalives](bugs/a-stop-waited-for-a-keepalive.md), and the last of those is all that a calm grid shows.
+
+| the mean gateway's B/s | `d9c0dde5` | now |
+| --- | --- | --- |
+| `calm`, lease 2 s | 348 | 348 |
+| `calm`, lease 10 s | 41 | 41 |
+| `calm`, lease 60 s | 15 | 17 |
+| `field-faults` | 1,108 | 1,114 |
+| and its reactions: median, and 99th percentile, in ms | 200, 473 | 194, 447 |

@@ -6,10 +6,10 @@
 
 **Cause.** A keepalive drew no reply, so the gateway could not know that it was lost. And only the hosts' own disks said where their gateways were.
 
-**Fix.** A gateway that has heard nobody for three quarters of a period asks for a reply with its keepalive. If none comes it tries all its hosts twice a second, until one is heard.
+**Fix.** A gateway that has heard no host for three quarters of a period asks for a reply with its keepalive. If none comes it tries all its hosts twice a second, until one is heard.
 A controller also gives a copy of its gateways' doorbells to its depots, and a depot to the keepers' boards. They keep those in memory, and hand them back when it restarts.
 
-**What was tried.** A reply to every keepalive would be about 8 B/s, by arithmetic. One for each group that goes together gave 19.1 B/s at `lease 60 s`, just over the plan of 19. A keepalive every 4 s would cure the second case by itself, and cost over 13 B/s for each host.
+**What was tried.** A reply to every keepalive would be about 8 B/s, by arithmetic. One for each group that goes together gave 19.1 B/s at `lease 60 s`, just over the plan of 19. To count any peer that had lately been heard was wrong: a contact that is no host can be heard, and brings no stop. A keepalive every 4 s would cure the second case by itself, and cost over 13 B/s for each host.
 
 **Cost.** About one more small packet for each renewal. A gateway that is cut off tries eight times a second, as it already did once its lease had ended.
 A NAT that forgets with no outage, as when it restarts, still hides a gateway until its next keepalive. To the gateway that is the same as a quiet grid.

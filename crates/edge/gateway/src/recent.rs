@@ -25,6 +25,17 @@ pub fn are_the_same(one: &Columns, other: &Columns) -> bool {
 /// Since when a reading had these values, or was missing.
 pub type Stay = (Instant, Option<Values>);
 
+/// Has the reading missing `from` then, and `until` then if it has come back. The stays are newest first.
+pub fn hide(stays: &mut Vec<Stay>, from: Instant, until: Option<Instant>) {
+    let later = stays.partition_point(|&(since, _)| until.is_some_and(|until| since > until));
+    let earlier = stays.partition_point(|&(since, _)| since >= from).max(later);
+    let back = until.zip(stays.get(later)).map(|(until, (_, values))| (until, values.clone()));
+    stays.splice(later..earlier, back.into_iter().chain([(from, None)]));
+    stays.reverse();
+    stays.dedup_by(|later, earlier| later.1 == earlier.1);
+    stays.reverse();
+}
+
 /// Oldest first. Each has its own columns, since a driver or a deploy may change them.
 #[derive(Clone, Default)]
 pub struct Recent(VecDeque<(Instant, Option<(Columns, Values)>)>);

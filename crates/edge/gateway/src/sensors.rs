@@ -14,11 +14,11 @@ use poletop_plan::{DeviceName, Duty, Input, Ranges, Snug, Timing};
 use poletop_protocol::history::{Cause, InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
-use poletop_protocol::timing::{DATING_ERROR, QUICK, READING_LIFE, SLOW_READING_LIFE, reading_life};
+use poletop_protocol::timing::{DATING_ERROR, QUICK, READING_LIFE, REMEMBERED, SLOW_READING_LIFE, reading_life};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
-use crate::recent::{Columns, Recent, Stay};
+use crate::recent::{Columns, Recent, Stay, hide};
 use crate::shelf_life::ShelfLife;
 use crate::tally::{Declared, InputTally};
 use crate::withheld::Limit;
@@ -112,8 +112,33 @@ struct Sensor {
     /// The last two times that a sample came after the one before had run out, with that one's age. A quick sample clears them.
     lapses: [Option<(Instant, Duration)>; 2],
     recent: Recent,
+    /// Those of the same time. Each duty judges by its own shelf life whether a reading was missing in them.
+    gaps: Vec<Gap>,
     is_offered: bool,
     tally: InputTally,
+}
+
+/// All that says for how long one sample counts, but for the duty.
+#[derive(Clone, Copy)]
+struct Term {
+    sampled: Instant,
+    arrived: Instant,
+    life: Duration,
+    is_known_to_be_quick: bool,
+}
+
+impl Term {
+    fn end(self, shelf_life: ShelfLife) -> Instant {
+        self.sampled + shelf_life.length(self.life, self.is_known_to_be_quick)
+    }
+}
+
+/// A wait between two samples.
+struct Gap {
+    last: Term,
+    until: Instant,
+    /// The last was missed only if it ran out by then.
+    missed_by: Instant,
 }
 
 impl Sensors {
@@ -251,6 +276,7 @@ impl Sensors {
                     awaited_until: Instant::LONG_AGO,
                     lapses: [None; 2],
                     recent: Recent::default(),
+                    gaps: Vec::new(),
                     is_offered: true,
                     tally: InputTally::of(self.assigned.get(&(device.clone(), input.clone())).cloned().flatten()),
                 });
@@ -294,10 +320,11 @@ impl Sensors {
         let is_first = sensor.sampled == Instant::LONG_AGO;
         let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
         sensor.tally.add(taken, expired, &sensor.columns, values);
-        // Samples that have waited through a pause leave no gap, unless none was taken meanwhile, or the gateway has run and found one.
-        let was_missed = expired.max(sensor.awaited_until) <= now || expired <= taken;
-        if expired < arrived && was_missed {
-            sensor.recent.note(expired.max(sensor.arrived), &sensor.columns, None);
+        if !is_first && arrived - sensor.sampled > READING_LIFE {
+            // Samples that have waited through a pause leave no gap, unless none was taken meanwhile, or the gateway has run and found one.
+            let missed_by = if sensor.awaited_until <= now { now } else { taken };
+            sensor.gaps.retain(|gap| arrived - gap.until < REMEMBERED);
+            sensor.gaps.push_snug(Gap { last: sensor.term(), until: arrived, missed_by });
         }
         if age > sensor.shelf_lives.shortest.longest() {
             sensor.lapses = [sensor.lapses[1], Some((arrived, age))];
@@ -312,11 +339,7 @@ impl Sensors {
         } else if arrived - sensor.last_slow >= QUICK_RUN {
             sensor.last_quick = arrived;
         }
-        sensor.recent.note(
-            arrived,
-            &sensor.columns,
-            (arrived < sensor.expires() || !was_missed).then(|| Values::from_slice(values)),
-        );
+        sensor.recent.note(arrived, &sensor.columns, Some(Values::from_slice(values)));
         // It has not been missed, and may be a slow sensor.
         if is_first && arrived < self.settled {
             sensor.awaited_until = taken + SLOW_READING_LIFE;
@@ -377,8 +400,14 @@ impl Sensors {
     pub fn read_recent(&self, id: SensorId, (input, timing): (&Input, Timing), now: Instant) -> Vec<Stay> {
         let (sensor, shelf_life) = (&self.sensors[id.0], ShelfLife::of(input, timing));
         let mut stays = sensor.recent.read(&input.columns, now);
+        for &Gap { last, until, missed_by } in &sensor.gaps {
+            let end = last.end(shelf_life);
+            if end < until && end <= missed_by {
+                hide(&mut stays, end.max(last.arrived), (until <= now).then_some(until));
+            }
+        }
         if sensor.within(shelf_life, now).is_none() {
-            stays.insert(0, (now.min(sensor.end_of(shelf_life).max(sensor.arrived)), None));
+            hide(&mut stays, now.min(sensor.end_of(shelf_life).max(sensor.arrived)), None);
         }
         stays
     }
@@ -486,8 +515,13 @@ impl Sensor {
         self.sampled + self.life
     }
 
+    fn term(&self) -> Term {
+        let Sensor { sampled, arrived, life, last_quick, .. } = *self;
+        Term { sampled, arrived, life, is_known_to_be_quick: arrived - last_quick < QUICKNESS_MEMORY }
+    }
+
     fn end_of(&self, shelf_life: ShelfLife) -> Instant {
-        self.sampled + shelf_life.length(self.life, self.arrived - self.last_quick < QUICKNESS_MEMORY)
+        self.term().end(shelf_life)
     }
 
     /// When no duty counts its sample any longer.

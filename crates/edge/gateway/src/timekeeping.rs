@@ -41,7 +41,13 @@ impl Gateway {
     /// Learns from the datagram that has just come.
     pub(crate) fn check_the_time(&mut self) {
         let now = self.out.now;
-        if self.out.links.take_witness_of_lost_time().is_some_and(|peer| self.hosts.may_ask(peer)) {
+        // A host that has forgotten the gateway learns its clock afresh, and so is never wrong about it. But its own has leapt.
+        let (links, time) = (&self.out.links, self.out.time);
+        let has_leapt = |host| {
+            links.refused(host).is_some_and(|at| now - at < 2 * PATIENCE) && links.rise_of(host, now - TICK) >= PATIENCE
+        };
+        let has_leapt = now - time.lost_before >= PATIENCE && self.hosts.ids().any(has_leapt);
+        if self.out.links.take_witness_of_lost_time().is_some_and(|peer| self.hosts.may_ask(peer)) || has_leapt {
             self.allow_for_lost_time();
         }
         let Timekeeping { lost_before, aged: (from, aged), .. } = &mut self.out.time;

@@ -301,3 +301,15 @@ fn no_lease_outlasts_its_readings_when_every_controllers_clock_has_stood_still_w
     stage.0.clocks_stop_in_pauses = true;
     play(stage.fault(4.3, Fault::Pause, Who::All, 0.8));
 }
+
+#[test]
+fn a_timer_starts_again_after_a_pause_in_which_its_hosts_have_forgotten_its_gateway() {
+    let rules = "high(I) if inverter(I, B), voltage(B, V), V > 1.2.
+        limit(I, 5) if inverter(I, _). limit(I, 0) if high(I) for 10 s afresh.";
+    let mut stage = declaring("lease 1 h.", village(rules, 210.0));
+    swell(&mut stage, 3.0, 8.0);
+    swell(&mut stage, 194.0, 30.0);
+    stage.0.clocks_stop_in_pauses = true;
+    let outcome = play(with_fault(with_fault(stage, 10.0, Fault::Pause, 185.0), 10.0, CUT, 185.0));
+    assert!(matches!(cuts(&outcome, "f1i1")[..], [204.0..210.0]), "{:?}", cuts(&outcome, "f1i1"));
+}

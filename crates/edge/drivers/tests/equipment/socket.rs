@@ -141,7 +141,7 @@ fn a_bad_line_gets_an_error_and_a_reading_keeps_its_own_time() {
     let bad = [
         readings("d/b", 1.0, 1.0),
         readings("d/a", future, 1.0),
-        readings("d/a", -1.0, 1.0),
+        readings("d/a", -1e30, 1.0),
         readings("d/a", 1.0, 1e13),
     ];
     let junk = ["{".into(), "[".repeat(9_999), "x".repeat(5 << 20), r#"{"type": "offer", "devices": ["a"]}"#.into()];

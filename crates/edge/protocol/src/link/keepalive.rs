@@ -2,7 +2,7 @@
 //!
 //! A NAT lets a controller in only for a while after the gateway last sent to it. So the gateway sends a keepalive, which says
 //! when the next will come. A controller that misses one asks for it, before the NAT forgets. An outage outlasts that. So a gateway that has
-//! heard nobody for most of a period asks for a reply, and if none comes it tries all its hosts until one is heard.
+//! heard no host for most of a period asks for a reply, and if none comes it tries all its hosts until one is heard.
 //!
 //! What the gateway knows of a controller's clock fades by a thousandth of the time since it last heard it, and its frames then look
 //! that much older. So a controller that has long been unheard is pinged too.
@@ -34,6 +34,8 @@ pub struct InTouch {
     pub keepalive: Duration,
     /// The controller is pinged once it has been unheard for this long.
     pub unheard: Duration,
+    /// See [`Links::is_out_of_touch`].
+    pub is_in_doubt: bool,
 }
 
 impl InTouch {
@@ -90,9 +92,7 @@ impl Links {
             return due(sent);
         }
         self.send(peer, terms.message());
-        let is_in_doubt = |peer: &Peer| peer.connection.as_ref().is_none_or(|it| now - it.heard >= keepalive * 3 / 4);
-        let asks = !keepalive.is_zero() && self.lease > PATIENCE && self.unanswered.is_none();
-        let asks = asks && self.peers.values().all(is_in_doubt);
+        let asks = !keepalive.is_zero() && terms.is_in_doubt && self.lease > PATIENCE && self.unanswered.is_none();
         if asks {
             self.unanswered = Some((now, now));
         }
@@ -100,6 +100,13 @@ impl Links {
             self.send(peer, Message::Ping);
         }
         due(now)
+    }
+
+    /// Whether none of these hosts has been both sent to and heard for most of a `keepalive`. If one has, its NAT is still open, and
+    /// its own next keepalive will ask for the reply.
+    pub fn is_out_of_touch(&self, hosts: &[NodeId], keepalive: Duration) -> bool {
+        let mut connections = hosts.iter().filter_map(|&host| self.connection(host));
+        connections.all(|it| self.now - it.heard.min(it.sent) >= keepalive * 3 / 4)
     }
 
     /// Tries each of these hosts again if a keepalive has gone unanswered, and says when to call again.

@@ -962,7 +962,8 @@ fn keeping_in_touch(keepalive: Duration, mut is_lost: impl FnMut() -> bool) -> (
     let (mut a, mut b) = (node(A, 1), node(B, 2));
     say(&mut a, [1]);
     exchange(&mut a, &mut b);
-    let (terms, mut bytes, mut silences) = (InTouch { keepalive, unheard: LONGEST_UNHEARD }, 0, [Duration::ZERO; 2]);
+    let (terms, mut bytes, mut silences) =
+        (InTouch { keepalive, unheard: LONGEST_UNHEARD, is_in_doubt: false }, 0, [Duration::ZERO; 2]);
     a.send(B, terms.message());
     exchange(&mut a, &mut b);
     for now in (1..6_000).map(|tenths| Instant(tenths * 100_000)) {
