@@ -13,10 +13,11 @@ use poletop_plan::DeviceName;
 use poletop_plan::overrides::Allowed;
 use poletop_plan::write::{Delivery, OwnTimer, Sending};
 use telling::Findings;
-use tokio::sync::mpsc::{Sender, UnboundedSender, channel, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::interface::OutputName;
 use crate::roster::Roster;
+use crate::waiting::{self, Giver};
 use crate::{Event, Sample, Source, Status, Write, now};
 
 /// A write has failed once this many attempts at it have. It is still tried, but nobody waits for it.
@@ -37,7 +38,7 @@ pub struct Ledger {
     /// As the gateway was last told, but for the devices that have lost the leases which they were left.
     own_timers: RefCell<BTreeMap<DeviceName, OwnTimer>>,
     unleased: RefCell<std::collections::BTreeSet<DeviceName>>,
-    samples: Sender<Vec<Sample>>,
+    pub samples: Giver,
     statuses: UnboundedSender<Event>,
     wake: Box<dyn Fn()>,
 }
@@ -96,14 +97,14 @@ impl Entry {
 }
 
 impl Ledger {
-    pub fn new(samples: Sender<Vec<Sample>>, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
+    pub fn new(samples: Giver, statuses: UnboundedSender<Event>, wake: Box<dyn Fn()>) -> Ledger {
         let (roster, outputs, bounds, unwritten, own_timers, unleased) = Default::default();
         Ledger { roster, outputs, bounds, unwritten, own_timers, unleased, samples, statuses, wake }
     }
 
     /// One whose samples and statuses go nowhere.
     pub fn unheard(roster: Rc<Roster>) -> Ledger {
-        Ledger { roster, ..Ledger::new(channel(1).0, unbounded_channel().0, Box::new(|| ())) }
+        Ledger { roster, ..Ledger::new(waiting::samples().0, unbounded_channel().0, Box::new(|| ())) }
     }
 
     pub fn record(&self, name: OutputName, write: Write) {
@@ -392,7 +393,7 @@ impl Ledger {
     }
 
     pub fn deliver(&self, samples: Vec<Sample>) {
-        if !samples.is_empty() && self.samples.try_send(samples).is_ok() {
+        if !samples.is_empty() && self.samples.give(samples) {
             (self.wake)();
         }
     }

@@ -39,6 +39,7 @@ mod removed;
 mod roster;
 mod socket;
 mod sunspec;
+mod waiting;
 mod witness;
 
 use std::collections::BTreeSet;
@@ -61,11 +62,9 @@ pub use socket::Address as SocketAddress;
 #[doc(hidden)]
 pub use socket::read_for_fuzzing;
 pub use sunspec::probe;
-use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 pub use witness::Witness;
 
-/// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
-const MOST_WAITING_POLLS: usize = 4_096;
 /// How long a gateway that is stopping waits for the disk to have its list of equipment.
 const LONGEST_SAVE: Duration = Duration::from_secs(1);
 
@@ -74,7 +73,7 @@ const LONGEST_SAVE: Duration = Duration::from_secs(1);
 /// Dropping it closes every connection and writes nothing more, so the equipment is left to its own timers.
 pub struct Drivers {
     commands: UnboundedSender<Command>,
-    samples: Receiver<Vec<Sample>>,
+    samples: waiting::Taker,
     statuses: UnboundedReceiver<Event>,
     socket: Option<socket::Address>,
     thread: Option<JoinHandle<()>>,
@@ -92,7 +91,7 @@ impl Drivers {
         wake: impl Fn() + Send + 'static,
     ) -> Result<Drivers> {
         let (commands, inbox) = unbounded_channel();
-        let ((sample_sender, samples), (status_sender, statuses)) = (channel(MOST_WAITING_POLLS), unbounded_channel());
+        let ((sample_sender, samples), (status_sender, statuses)) = (waiting::samples(), unbounded_channel());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let roster = Roster::open(data, folder);
         let thread = std::thread::Builder::new().name("drivers".into()).spawn(move || {
@@ -219,7 +218,7 @@ impl Drivers {
 
     /// Call this after each wake-up, until it gives `None`.
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.statuses.try_recv().or_else(|_| self.samples.try_recv().map(Event::Samples)).ok()
+        self.statuses.try_recv().ok().or_else(|| self.samples.take().map(Event::Samples))
     }
 
     fn send(&self, command: Command) {

@@ -170,6 +170,7 @@ impl Server {
                 }
                 if piece.ends_with(b"\n") {
                     number += 1;
+                    self.ledger.samples.wait_for_room().await;
                     if let Err(error) = self.handle(&client, &std::mem::take(&mut line)) {
                         let message: String = format!("{error:#}").chars().take(500).collect();
                         client.say(&ToClient::Error { line: Some(number), message: &message });

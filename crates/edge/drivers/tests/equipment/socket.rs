@@ -499,3 +499,19 @@ fn a_power_from_before_a_write_keeps_its_read_back_from_confirming_it() {
     client.send(readings("d/a", now().as_secs_f64(), 0.0));
     until(|| gateway.drain().evidence.last().is_some_and(|it| it.at_best == Seen));
 }
+
+#[test]
+fn a_gateway_that_is_busy_loses_no_report_and_holds_their_client_up() {
+    const METERS: usize = 100_000;
+    let (folder, mut gateway) = start();
+    let report = |meter| {
+        let reading = json!({"device": format!("d/m{meter}"), "input": "flow", "taken": 1, "values": {"kw": 1}});
+        json!({"type": "observed", "readings": [reading]})
+    };
+    let mut client = Client::connect(&folder, report(0));
+    let sending = std::thread::spawn(move || (1..METERS).for_each(|meter| client.send(report(meter).to_string())));
+    std::thread::sleep(Duration::from_secs(3));
+    assert!(!sending.is_finished(), "all its reports wait in the gateway's memory, or are lost");
+    until(|| gateway.drain().samples.len() == METERS);
+    assert!((0..).zip(&gateway.samples).all(|(meter, sample)| *sample.device.id == format!("m{meter}")));
+}
