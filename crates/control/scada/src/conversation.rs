@@ -1,7 +1,6 @@
 //! One connection of a protocol in which the outstation also speaks unasked.
 
 use std::io::{self, Write};
-use std::net::TcpStream;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -9,6 +8,7 @@ use std::time::{Duration, Instant};
 use crate::Station;
 use crate::commands::{Origin, Verdict};
 use crate::incoming::Incoming;
+use crate::listening::Call;
 use crate::points::PointId;
 
 /// How long a master has to execute what it has selected.
@@ -37,6 +37,11 @@ pub trait Protocol {
 
     fn conclude(&mut self, order: &Order<Self::Ticket>, verdict: Verdict);
 
+    /// Whether the caller may now give commands.
+    fn trusts_its_caller(&self) -> bool {
+        true
+    }
+
     /// Gives all the bytes that are now to be sent. It is called often, to see to changed values and timers.
     fn send(&mut self, now: Instant) -> io::Result<Vec<u8>>;
 }
@@ -46,7 +51,7 @@ type Verdicts<T> = mpsc::Sender<(Order<T>, Verdict)>;
 
 /// Saving can take seconds, and the link must be kept up meanwhile. Stops have a thread of their own, so that they wait for no
 /// other command. A lift passes through their queue first, so that it overtakes none.
-pub fn serve<P: Protocol>(station: &Station, protocol: P, stream: TcpStream, opened: Instant) -> io::Result<()> {
+pub fn serve<P: Protocol>(station: &Station, protocol: P, call: &Call) -> io::Result<()> {
     let [(stops, waiting_stops), (others, waiting_others)] =
         [(); 2].map(|()| mpsc::sync_channel::<(Order<P::Ticket>, Origin)>(MOST_WAITING));
     let (tell, verdicts) = mpsc::channel();
@@ -70,7 +75,7 @@ pub fn serve<P: Protocol>(station: &Station, protocol: P, stream: TcpStream, ope
         let dispatch = move |order: Order<P::Ticket>, origin| {
             enqueue(if station.points.all[order.point].is_the_stop { &stops } else { &others }, order, origin, tell)
         };
-        converse(protocol, &stream, opened, dispatch, verdicts)
+        converse(protocol, call, dispatch, verdicts)
     })
 }
 
@@ -82,11 +87,11 @@ fn enqueue<T>(queue: &Queue<T>, order: Order<T>, origin: Origin, tell: &Verdicts
 
 fn converse<P: Protocol>(
     mut protocol: P,
-    mut stream: &TcpStream,
-    opened: Instant,
+    call: &Call,
     dispatch: impl Fn(Order<P::Ticket>, Origin),
     verdicts: mpsc::Receiver<(Order<P::Ticket>, Verdict)>,
 ) -> io::Result<()> {
+    let (mut stream, opened) = (&call.stream, call.opened);
     let (master, mut incoming, mut buffer) = (stream.peer_addr()?, Incoming::new(stream, opened)?, [0; 1024]);
     let mut received = opened;
     loop {
@@ -98,6 +103,9 @@ fn converse<P: Protocol>(
         for order in protocol.receive(now, bytes)? {
             received = now.max(received + Duration::from_nanos(1));
             dispatch(order, Origin { master, arrived: incoming.arrived, received });
+        }
+        if !bytes.is_empty() && protocol.trusts_its_caller() {
+            call.note_a_master();
         }
         verdicts.try_iter().for_each(|(order, verdict)| protocol.conclude(&order, verdict));
         stream.write_all(&protocol.send(now)?)?;

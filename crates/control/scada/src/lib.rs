@@ -33,7 +33,7 @@ use poletop_operator::Client;
 
 use crate::commands::{Commands, Origin, Verdict};
 use crate::image::Image;
-use crate::listening::listen;
+use crate::listening::{Call, listen};
 pub use crate::points::Points;
 use crate::points::{PointId, Port};
 pub use crate::polling::NO_ROW;
@@ -73,12 +73,12 @@ pub fn start(points: Points, folder: &Path, client: Client) -> anyhow::Result<Ve
     let station = Arc::new(Station { image: Image::new(&points), commands: Commands::new(&points, keepers), points });
     let mut addresses = Vec::new();
     if let Some(ref port @ Port { station: number, .. }) = station.points.iec104 {
-        addresses.push(listen("IEC 104", port, &station, move |station, stream, opened| {
-            conversation::serve(station, iec104::Connection::new(station, number), stream, opened)
+        addresses.push(listen("IEC 104", port, &station, move |station, call| {
+            conversation::serve(station, iec104::Connection::new(station, number), call)
         })?);
     }
     if let Some(ref port @ Port { station: number, .. }) = station.points.modbus {
-        let serve = move |station: &Station, stream, opened| modbus::serve(station, number, stream, opened);
+        let serve = move |station: &Station, call: &Call| modbus::serve(station, number, call);
         addresses.push(listen("Modbus TCP", port, &station, serve)?);
     }
     for port in &station.points.dnp3 {
@@ -89,8 +89,7 @@ pub fn start(points: Points, folder: &Path, client: Client) -> anyhow::Result<Ve
             let (dnp3, station) = (dnp3.clone(), station.clone());
             move || dnp3.watch_for_those_away(&station)
         });
-        addresses
-            .push(listen(name, port, &station, move |station, stream, opened| dnp3.serve(station, stream, opened))?);
+        addresses.push(listen(name, port, &station, move |station, call| dnp3.serve(station, call))?);
     }
     polling::start(&station, &reader);
     Ok(addresses)

@@ -3,7 +3,7 @@
 //! The frames are read here, and not by `tokio-modbus`, whose server can be made to panic by one short request.
 
 use std::io::{self, BufReader, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Instant;
@@ -12,7 +12,7 @@ use crate::Station;
 use crate::commands::{Origin, Verdict};
 use crate::image::Value;
 use crate::incoming::Incoming;
-use crate::listening::violation;
+use crate::listening::{Call, violation};
 use crate::points::{Bank, Kind, PointId};
 use crate::word_order::swapped;
 
@@ -56,7 +56,7 @@ enum Turn {
 
 /// Requests are read on a thread of their own, so that one that waits behind a command is known to have waited. A stop is
 /// given at once, on another, and only its reply waits its turn.
-pub fn serve(station: &Station, unit: u16, stream: TcpStream, opened: Instant) -> io::Result<()> {
+pub fn serve(station: &Station, unit: u16, call: &Call) -> io::Result<()> {
     let (turns, waiting) = mpsc::sync_channel(MOST_WAITING);
     let ((stops, waiting_stops), (tell, stops_replies)) = (mpsc::channel(), mpsc::channel());
     let dispatch = move |request: Request| match request.gives_the_stop(station) {
@@ -66,15 +66,15 @@ pub fn serve(station: &Station, unit: u16, stream: TcpStream, opened: Instant) -
     thread::scope(|scope| {
         let give_stops = move || waiting_stops.into_iter().try_for_each(|it| tell.send(reply_to(station, unit, it)));
         thread::Builder::new().spawn_scoped(scope, give_stops)?;
-        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(&stream, opened, dispatch))?;
+        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(call, dispatch))?;
         let answered = waiting.into_iter().try_for_each(|turn| {
-            (&stream).write_all(&match turn {
+            (&call.stream).write_all(&match turn {
                 Turn::Answer(request) => reply_to(station, unit, request),
                 Turn::Stop => stops_replies.recv().map_err(io::Error::other)?,
             })
         });
         // This ends the reading too. It fails if the master has gone already.
-        stream.shutdown(Shutdown::Both).ok();
+        call.stream.shutdown(Shutdown::Both).ok();
         answered.and(reading.join().expect("reading does not panic"))
     })
 }
@@ -92,8 +92,8 @@ impl Request {
 }
 
 /// `dispatch` says whether there was room for the request.
-fn read_requests(stream: &TcpStream, opened: Instant, dispatch: impl Fn(Request) -> bool) -> io::Result<()> {
-    let (master, mut stream) = (stream.peer_addr()?, BufReader::new(Incoming::new(stream, opened)?));
+fn read_requests(call: &Call, dispatch: impl Fn(Request) -> bool) -> io::Result<()> {
+    let (master, mut stream) = (call.stream.peer_addr()?, BufReader::new(Incoming::new(&call.stream, call.opened)?));
     loop {
         let mut header = [0; 7];
         match stream.read_exact(&mut header) {
@@ -104,6 +104,7 @@ fn read_requests(stream: &TcpStream, opened: Instant, dispatch: impl Fn(Request)
         let origin = Origin { master, arrived: stream.get_ref().arrived, received: Instant::now() };
         let mut body = vec![0; usize::from(length) - 1];
         stream.read_exact(&mut body)?;
+        call.note_a_master();
         if !dispatch(Request { header, body, origin }) {
             return Err(violation("too many requests at once"));
         }

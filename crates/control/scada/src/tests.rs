@@ -18,6 +18,7 @@ use crate::iec104::link::LinkLayer;
 use crate::iec104::session::Session;
 use crate::image::{Image, Sample};
 use crate::keepers::Keepers;
+use crate::listening::Call;
 use crate::{Points, Station, modbus, polling};
 
 const EXAMPLE: &str = include_str!("../../../../examples/scada/village.toml");
@@ -328,4 +329,24 @@ fn mangled_requests_never_panic_and_never_save_a_value_out_of_range() {
     let changes = changes.lock().unwrap();
     let ceilings: Vec<f64> = changes.iter().filter_map(|it| it.split_once("pu=")?.1.parse().ok()).collect();
     assert!(ceilings.len() > 100 && ceilings.iter().all(|pu| (1.0..=1.06).contains(pu)));
+}
+
+#[test]
+fn callers_that_say_nothing_keep_no_master_out_and_displace_none() {
+    use std::io::{Read, Write};
+    use std::net::TcpStream;
+
+    let station = Arc::new(station(saved()).0);
+    let port = crate::points::Port { listen: "127.0.0.1:0".parse().unwrap(), ..station.points.modbus.clone().unwrap() };
+    let (_, address) = crate::listen("Modbus", &port, &station, |it, call| modbus::serve(it, 1, call)).unwrap();
+    let connect = || TcpStream::connect(address).unwrap();
+    let is_served = |mut master: &TcpStream| {
+        let request = [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(1.01)].concat();
+        master.write_all(&request).and_then(|()| master.read_exact(&mut [0; 12])).is_ok()
+    };
+    let first = connect();
+    assert!(is_served(&first));
+    let strangers = Vec::from_iter((0..100).map(|_| connect()));
+    assert!(is_served(&connect()) && is_served(&first));
+    assert!(!is_served(&strangers[0]), "the oldest has made way");
 }

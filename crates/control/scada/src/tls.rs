@@ -148,6 +148,10 @@ impl<P: Protocol> Protocol for Tls<P> {
         self.inner.conclude(order, verdict);
     }
 
+    fn trusts_its_caller(&self) -> bool {
+        self.failure.is_none() && !self.connection.is_handshaking()
+    }
+
     fn send(&mut self, now: Instant) -> io::Result<Vec<u8>> {
         match &self.failure {
             Some(failure) if !self.connection.wants_write() => return Err(io::Error::other(failure.clone())),

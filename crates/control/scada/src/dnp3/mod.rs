@@ -11,7 +11,7 @@ mod session;
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, TcpStream};
+use std::net::IpAddr;
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -25,6 +25,7 @@ use self::session::Session;
 use crate::commands::Verdict;
 use crate::conversation::{self, Order, Protocol};
 use crate::incoming::LOOK_EVERY;
+use crate::listening::Call;
 use crate::tls::Tls;
 use crate::{Station, lock};
 
@@ -61,11 +62,11 @@ impl Outstation {
         Outstation { address, tls, masters: Mutex::default() }
     }
 
-    pub fn serve(&self, station: &Station, stream: TcpStream, opened: Instant) -> io::Result<()> {
-        let connection = self.connection(station, stream.peer_addr()?.ip(), Instant::now());
+    pub fn serve(&self, station: &Station, call: &Call) -> io::Result<()> {
+        let connection = self.connection(station, call.stream.peer_addr()?.ip(), Instant::now());
         match &self.tls {
-            Some(config) => conversation::serve(station, Tls::new(config.clone(), connection)?, stream, opened),
-            None => conversation::serve(station, connection, stream, opened),
+            Some(config) => conversation::serve(station, Tls::new(config.clone(), connection)?, call),
+            None => conversation::serve(station, connection, call),
         }
     }
 

@@ -137,7 +137,7 @@ fn modbus_units_0_and_255_mean_this_station() {
         let (mut master, mut reply) = (TcpStream::connect(listener.local_addr().unwrap()).unwrap(), Vec::new());
         master.write_all(&[0, 1, 0, 0, 0, 6, unit, 4, 0, 0, 0, 2]).unwrap();
         master.shutdown(std::net::Shutdown::Write).unwrap();
-        modbus::serve(&station, 1, listener.accept().unwrap().0, Instant::now()).unwrap();
+        modbus::serve(&station, 1, &Call::new(listener.accept().unwrap().0, Instant::now())).unwrap();
         master.read_to_end(&mut reply).unwrap();
         [reply[6], reply[7]]
     };
@@ -156,7 +156,7 @@ fn a_modbus_connection_is_closed_beyond_1024_requests_that_wait_and_those_are_an
         let others = [0, 1, 0, 0, 0, 2, 1, 99].repeat(behind);
         master.write_all(&[command, others].concat()).unwrap();
         master.shutdown(std::net::Shutdown::Write).unwrap();
-        let outcome = modbus::serve(&station, 1, listener.accept().unwrap().0, Instant::now());
+        let outcome = modbus::serve(&station, 1, &Call::new(listener.accept().unwrap().0, Instant::now()));
         master.read_to_end(&mut replies).unwrap();
         assert_eq!((outcome.is_ok(), changes.lock().unwrap().len()), (is_served, 1));
         assert!(replies.len() >= 12 + 1_023 * 9, "{}", replies.len());
@@ -184,7 +184,7 @@ fn a_modbus_commands_time_runs_while_it_waits_behind_another_on_its_connection()
     let framed = |value| [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(value)].concat();
     master.write_all(&[framed(1.01), framed(1.02)].concat()).unwrap();
     master.shutdown(std::net::Shutdown::Write).unwrap();
-    modbus::serve(&station, 1, listener.accept().unwrap().0, Instant::now()).unwrap();
+    modbus::serve(&station, 1, &Call::new(listener.accept().unwrap().0, Instant::now())).unwrap();
     let mut replies = Vec::new();
     master.read_to_end(&mut replies).unwrap();
     assert!(replies.ends_with(&[0x90, 4]) && !changes.lock().unwrap().concat().contains("1.02"), "{replies:?}");
@@ -208,17 +208,21 @@ fn a_poll_from_before_a_command_is_not_read_back_after_it() {
 fn a_commands_time_runs_while_it_lies_unread() {
     let modbus = [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(1.01)].concat();
     let iec104 = [&START[..], &[0x68, 18, 0, 0, 0, 0], &set(5001, 1.01, false)].concat();
-    type Serve = fn(&crate::Station, u16, TcpStream, Instant) -> std::io::Result<()>;
-    let serve_iec104: Serve = |station, address, stream, opened| {
-        crate::conversation::serve(station, crate::iec104::Connection::new(station, address), stream, opened)
+    type Serve = fn(&crate::Station, u16, &Call) -> std::io::Result<()>;
+    let serve_iec104: Serve = |station, address, call| {
+        crate::conversation::serve(station, crate::iec104::Connection::new(station, address), call)
     };
     for (serve, bytes) in [(modbus::serve as Serve, modbus), (serve_iec104, iec104)] {
         let saves = |seconds_ago| {
             let ((station, changes), listener) = (station(saved()), TcpListener::bind("127.0.0.1:0").unwrap());
             let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
             master.write_all(&bytes).and_then(|()| master.shutdown(std::net::Shutdown::Write)).unwrap();
-            serve(&station, 1, listener.accept().unwrap().0, Instant::now() - Duration::from_secs(seconds_ago))
-                .unwrap();
+            serve(
+                &station,
+                1,
+                &Call::new(listener.accept().unwrap().0, Instant::now() - Duration::from_secs(seconds_ago)),
+            )
+            .unwrap();
             changes.lock().unwrap().len()
         };
         assert_eq!([0, 11].map(saves), [1, 0]);

@@ -128,10 +128,12 @@ fn a_stop_overtakes_a_command_that_waits_on_its_connection() {
         master.write_all(&bytes).and_then(|()| master.shutdown(Shutdown::Write)).unwrap();
         let (station, stream) = (&station_with(POINTS, keepers.clone()), listener.accept().unwrap().0);
         let served = match is_modbus {
-            true => modbus::serve(station, 1, stream, Instant::now()),
-            false => {
-                crate::conversation::serve(station, crate::iec104::Connection::new(station, 1), stream, Instant::now())
-            }
+            true => modbus::serve(station, 1, &Call::new(stream, Instant::now())),
+            false => crate::conversation::serve(
+                station,
+                crate::iec104::Connection::new(station, 1),
+                &Call::new(stream, Instant::now()),
+            ),
         };
         served.unwrap();
         assert_eq!(keepers.state().changes, [OWN_STOP, "put cap kw=4"]);
@@ -159,8 +161,12 @@ fn an_off_does_not_lift_the_stop_that_followed_it_in_the_same_read() {
         let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         master.write_all(&bytes).and_then(|()| master.shutdown(Shutdown::Write)).unwrap();
         let (station, stream) = (&station_with(POINTS, keepers.clone()), listener.accept().unwrap().0);
-        crate::conversation::serve(station, crate::iec104::Connection::new(station, 1), stream, Instant::now())
-            .unwrap();
+        crate::conversation::serve(
+            station,
+            crate::iec104::Connection::new(station, 1),
+            &Call::new(stream, Instant::now()),
+        )
+        .unwrap();
         assert_eq!(keepers.state().stops.len(), 1);
     }
 }
