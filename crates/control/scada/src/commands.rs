@@ -98,7 +98,7 @@ impl Commands {
     }
 
     /// Blocks until the outcome is known, or the time for saving is over. For a toggle, on is 1 and off is 0.
-    pub fn execute(&self, points: &Points, id: PointId, value: f32, origin: Origin) -> Verdict {
+    pub fn execute(&self, points: &Points, id: PointId, value: f64, origin: Origin) -> Verdict {
         let Origin { master, arrived, received } = origin;
         let (point, deadline) = (&points.all[id], arrived + points.save_within);
         let Some(change) = change_for(point, value) else {
@@ -348,20 +348,23 @@ fn are_equal(column: &Column, (one, other): (&String, &String)) -> bool {
     one == other || number(one).is_some_and(|one| Some(one) == number(other))
 }
 
+/// A 32-bit float cannot hold 1.05. Its shortest decimal form is what the master's operator typed.
+pub fn as_typed(value: f32) -> f64 {
+    value.to_string().parse().expect("a float reads as it is written")
+}
+
 /// The number of six places that a master meant, or `None` if none is near enough.
 ///
 /// An integer, or a float with its words swapped, usually reads as something like 2.3e-41. To round that would save a zero.
-pub fn as_saved(value: f32) -> Option<f64> {
+pub fn as_saved(typed: f64) -> Option<f64> {
     /// Of the value. A master that computes a third may send more places than can be kept.
     const MOST_LOST: f64 = 1e-4;
-    // A float cannot hold 1.05. Its shortest decimal form is what the master's operator typed.
-    let typed: f64 = value.to_string().parse().ok()?;
-    let number = (typed * 1e6).round() / 1e6 + 0.0;
+    let number = format!("{typed:.6}").parse::<f64>().ok()? + 0.0;
     ((number - typed).abs() <= typed.abs() * MOST_LOST).then_some(number)
 }
 
 /// `None` if the value is out of the point's range, or cannot be saved as it was sent.
-pub fn change_for(point: &Point, value: f32) -> Option<Change> {
+pub fn change_for(point: &Point, value: f64) -> Option<Change> {
     let number = as_saved(value)?;
     if point.is_the_stop {
         return Some(stop::change_for(point, number != 0.0));

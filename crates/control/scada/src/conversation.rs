@@ -23,7 +23,7 @@ const MOST_WAITING: usize = 64;
 /// A command that is to be saved.
 pub struct Order<T> {
     pub point: PointId,
-    pub value: f32,
+    pub value: f64,
     /// What its protocol needs in order to answer it.
     pub ticket: T,
 }

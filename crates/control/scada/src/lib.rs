@@ -50,11 +50,11 @@ struct Station {
 
 impl Station {
     /// Once the fact may have changed, no master reads the value from before.
-    fn execute(&self, point: PointId, value: f32, origin: Origin) -> Verdict {
+    fn execute(&self, point: PointId, value: f64, origin: Origin) -> Verdict {
         let verdict = self.commands.execute(&self.points, point, value, origin);
         match verdict {
             Verdict::Saved => {
-                let value = if self.commands.is_kept_on(point) { 1.0 } else { value.into() };
+                let value = if self.commands.is_kept_on(point) { 1.0 } else { value };
                 self.image.overrule(point, Some(value), Instant::now())
             }
             Verdict::Unknown => self.image.overrule(point, None, Instant::now()),

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Instant;
 
 use crate::Station;
-use crate::commands::{Origin, Verdict};
+use crate::commands::{Origin, Verdict, as_typed};
 use crate::image::Value;
 use crate::incoming::Incoming;
 use crate::listening::{Call, violation};
@@ -164,7 +164,7 @@ fn write(station: &Station, origin: Origin, bank: Bank, address: u16, value: f32
         );
         return Err(Exception::IllegalValue);
     }
-    match station.execute(point, value, origin) {
+    match station.execute(point, as_typed(value), origin) {
         Verdict::Saved => Ok(()),
         Verdict::OutOfRange => Err(Exception::IllegalValue),
         Verdict::Refused => Err(Exception::DeviceFailure),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Mutex;
 
-use crate::commands::as_saved;
+use crate::commands::{as_saved, as_typed};
 use crate::lock;
 
 /// What a person types seldom has more significant digits, and the same with its words swapped nearly always has.
@@ -42,7 +42,7 @@ pub fn swapped(value: f32) -> f32 {
 }
 
 fn look(value: f32) -> Look {
-    match as_saved(value).filter(|number| number.abs() < LARGEST_NUMBER) {
+    match as_saved(as_typed(value)).filter(|number| number.abs() < LARGEST_NUMBER) {
         None => Look::Nonsense,
         Some(_) if format!("{value:.*e}", TYPED_DIGITS - 1).parse() == Ok(value) => Look::Typed,
         Some(_) => Look::Computed,

@@ -95,10 +95,10 @@ impl Controls {
     }
 }
 
-fn meaning(points: &Points, control: &Control) -> Result<(PointId, f32), Status> {
+fn meaning(points: &Points, control: &Control) -> Result<(PointId, f64), Status> {
     let kind = if control.is_binary { Kind::Toggle } else { Kind::Command };
     let (&id, sent) = points.by_dnp3.get(&(kind, control.index)).zip(control.value).ok_or(Status::NotSupported)?;
-    let value = (sent / points.all[id].dnp3_scale.unwrap_or(1.0)) as f32;
+    let value = sent / points.all[id].dnp3_scale.unwrap_or(1.0);
     let can_be_saved = (value == 0.0) == (sent == 0.0) && change_for(&points.all[id], value).is_some();
     if can_be_saved { Ok((id, value)) } else { Err(Status::OutOfRange) }
 }

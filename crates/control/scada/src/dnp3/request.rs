@@ -89,7 +89,7 @@ impl Cursor<'_> {
             },
             Number::I16 => i16::from_le_bytes(self.take()?).into(),
             Number::I32 => i32::from_le_bytes(self.take()?).into(),
-            Number::F32 => f32::from_le_bytes(self.take()?).into(),
+            Number::F32 => crate::commands::as_typed(f32::from_le_bytes(self.take()?)),
             Number::F64 => f64::from_le_bytes(self.take()?),
         }))
     }

@@ -13,7 +13,7 @@ use iec104::types_id::TypeId;
 
 use super::time_tags::{MastersClock, TimeTag};
 use crate::Station;
-use crate::commands::{Verdict, change_for};
+use crate::commands::{Verdict, as_typed, change_for};
 use crate::conversation::{Order, SELECTED_FOR};
 use crate::image::Value;
 use crate::listening::violation;
@@ -74,7 +74,7 @@ pub struct Session<'s> {
     /// By point: what this master was last told.
     told: Vec<Value>,
     /// The value that each point was selected for, and when.
-    selected: HashMap<PointId, (f32, Instant)>,
+    selected: HashMap<PointId, (f64, Instant)>,
     clock: MastersClock,
     replies: Vec<Vec<u8>>,
 }
@@ -117,8 +117,10 @@ impl<'s> Session<'s> {
         // Even a call to every station is answered under this one's address.
         let message = &[&message[..4], &self.common_address.to_le_bytes(), &message[6..]].concat();
         let (kind, value, qualifier) = match (asked, body) {
-            (Asked::Float, &[a, b, c, d, qos, ..]) => (Kind::Command, Some(f32::from_le_bytes([a, b, c, d])), qos),
-            (Asked::Single, &[sco, ..]) => (Kind::Toggle, Some(f32::from(sco & 1)), sco),
+            (Asked::Float, &[a, b, c, d, qos, ..]) => {
+                (Kind::Command, Some(as_typed(f32::from_le_bytes([a, b, c, d]))), qos)
+            }
+            (Asked::Single, &[sco, ..]) => (Kind::Toggle, Some(f64::from(sco & 1)), sco),
             (Asked::Double, &[dco, ..]) => {
                 (Kind::Toggle, [None, Some(0.0), Some(1.0), None][usize::from(dco & 3)], dco)
             }
@@ -138,7 +140,7 @@ impl<'s> Session<'s> {
     }
 
     /// No command's own value is as long as a tag. A stop is better late than lost.
-    fn admits_time_tag(&self, now: Instant, point: PointId, value: f32, tag: Option<&TimeTag>) -> bool {
+    fn admits_time_tag(&self, now: Instant, point: PointId, value: f64, tag: Option<&TimeTag>) -> bool {
         let (points, settings) = (&self.station.points, &self.station.points.all[point]);
         let checked = tag.filter(|_| !(settings.is_the_stop && value != 0.0));
         let objection = checked.and_then(|&tag| self.clock.objection(tag, now, points.time_tags_within));
@@ -180,7 +182,7 @@ impl<'s> Session<'s> {
         now: Instant,
         message: &[u8],
         point: PointId,
-        value: Option<f32>,
+        value: Option<f64>,
         is_select: bool,
     ) -> Option<Order<Vec<u8>>> {
         // Any command to a point ends its selection.

@@ -355,3 +355,25 @@ fn a_master_that_was_taken_for_a_broken_link_is_told_of_a_restart() {
     drop(quiet);
     assert_eq!(Master::of(&outstation, &station).say(0xc1, &READ_EVENTS)[0][2], 0x80);
 }
+
+#[test]
+fn an_integer_or_a_double_is_saved_with_all_its_digits() {
+    let points = "dnp3 = [{ listen = '127.0.0.1:0' }]
+        command = [{ name = 'it', fact = 'order', row = { bus = 'b' }, column = 'n', range = [0, 1e12], dnp3 = 0 }]";
+    let (station, changes) = station(saved());
+    let (points, outstation) = (Points::parse(points).unwrap(), Outstation::new(1, None));
+    let station = Station { image: Image::new(&points), points, ..station };
+    let mut master = Master::of(&outstation, &station);
+    let double = |value: f64| value.to_le_bytes().to_vec();
+    let sent = [
+        (1, 26_060_701_i32.to_le_bytes().to_vec(), "26060701"),
+        (4, double(1_234.567_891), "1234.567891"),
+        (4, double(999_999_999_997.0), "999999999997"),
+        (3, 230.1_f32.to_le_bytes().to_vec(), "230.1"),
+    ];
+    for (number, (variation, value, text)) in (0xc1..).zip(sent) {
+        let response = master.say(number, &[&[5, 41, variation, 0x17, 1, 0][..], &value, &[0]].concat());
+        let change = changes.lock().unwrap().pop().unwrap();
+        assert!(response[0].ends_with(&[0]) && change.split([' ', '=']).any(|it| it == text), "{change}");
+    }
+}

@@ -34,7 +34,7 @@ impl Stopping {
         self.0.0.lock().unwrap()
     }
 
-    fn commander(&self) -> impl Fn(f32) -> Verdict + use<> {
+    fn commander(&self) -> impl Fn(f64) -> Verdict + use<> {
         let station = station_with(POINTS, self.clone());
         move |value| station.execute(station.points.by_ioa[&2], value, just_now())
     }
@@ -175,7 +175,7 @@ fn an_off_does_not_lift_the_stop_that_followed_it_in_the_same_read() {
 fn after_an_off_the_point_says_whether_anyones_stop_is_left() {
     let keepers = Stopping::default();
     let station = station_with(POINTS, keepers.clone());
-    let read_after = |values: &[f32]| {
+    let read_after = |values: &[f64]| {
         let point = station.points.by_ioa[&2];
         values.iter().for_each(|&value| _ = station.execute(point, value, just_now()));
         Some(station.image.read(point, Instant::now())).filter(|it| it.is_valid).map(|it| it.number)
