@@ -31,6 +31,18 @@ pub fn devices_behind<'w>(prepared: &'w Prepared, id: RelationId, keys: &Keys) -
     })
 }
 
+/// The start of each row that could depend on a reading, with the age of the oldest such.
+pub fn ages(prepared: &Prepared, id: RelationId, live: &Live) -> Vec<(Vec<Option<Cell>>, u32)> {
+    let mut readings = Vec::from_iter(live.readings.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, it))));
+    if kind_to_show(&prepared.program().relations[id]) != Kind::View || readings.is_empty() {
+        return readings.iter().map(|(_, it)| (vec![Some(Cell::Text(it.device.to_string()))], it.age_ms)).collect();
+    }
+    readings.sort_by_key(|(_, it)| std::cmp::Reverse(it.age_ms));
+    let oldest_first = Vec::from_iter(readings.iter().map(|(id, it)| (*id, &*it.device)));
+    let rows = prepared.with_reference(|reference| reference.first_affecting(id, &oldest_first));
+    rows.iter().map(|(row, first)| (cells(row), readings[*first].1.age_ms)).collect()
+}
+
 /// The readings of `devices` that cannot be done without: their site or their living gateway was not heard, or they are
 /// required.
 pub fn lacking<'w>(

@@ -10,8 +10,8 @@ use poletop_language::feeders::Feeders;
 use poletop_language::{Kind, Role};
 use poletop_plan::vocabulary::VOLTAGE;
 
-use crate::api::{Cell, Freshness, GridModel, ModelQuery, Relations, Rows, Table};
-use crate::doubts::{devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
+use crate::api::{Cell, Freshness, GridModel, KeyAge, ModelQuery, Relations, Rows, Table};
+use crate::doubts::{ages, devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
 use crate::feeders::{feeder_with, model_of};
 use crate::naming::Found;
 use crate::selection::Keys;
@@ -111,7 +111,27 @@ impl Inspector {
         // An output's setpoints are its gateways' word, and need no run.
         let unknown = prepared.why_unknown(id).filter(|_| !relation.has_setpoints());
         let unread = if relation.role == Role::Alarm { live.unread(program, &devices) } else { BTreeMap::new() };
-        Ok(Rows { not_current: None, revision, table, doubtful, unknown, bad_keys: key.bad, unread, freshness })
+        let mut key_ages = Vec::new();
+        if lines.len() > 1 {
+            let mut ages = ages(prepared, id, &live);
+            ages.retain(|(row, _)| key.could_match(row));
+            key_ages.extend(lines.iter().map(|line| {
+                let key = Keys::parse(&world, relation, std::slice::from_ref(line)).unwrap_or_default();
+                let oldest_ms = ages.iter().filter(|(row, _)| key.could_match(row)).map(|&(_, ms)| ms).max();
+                KeyAge { key: line.iter().map(str::to_owned).collect(), oldest_ms }
+            }));
+        }
+        Ok(Rows {
+            not_current: None,
+            revision,
+            table,
+            doubtful,
+            unknown,
+            bad_keys: key.bad,
+            unread,
+            freshness,
+            key_ages,
+        })
     }
 }
 
@@ -136,6 +156,9 @@ impl Rows {
         let device = |row: &Vec<Option<Cell>>| row.iter().flatten().join("");
         self.doubtful = doubtful.filter(|row| !rows.contains_key(&device(row))).unique_by(device).collect();
         self.freshness.oldest_ms = self.freshness.oldest_ms.max(other.freshness.oldest_ms);
+        for (own, other) in self.key_ages.iter_mut().zip(other.key_ages) {
+            own.oldest_ms = own.oldest_ms.max(other.oldest_ms);
+        }
         self.table = Table { name: own.name, columns, rows: rows.into_values().collect() };
     }
 }

@@ -119,12 +119,16 @@ impl Query {
         if let Some(why) = &rows.not_current {
             return Err(why.clone());
         }
-        // The keeper may have shared an answer that was up to one refresh old.
-        let age_ms = u64::from(rows.freshness.oldest_ms.unwrap_or(0)) + u64::from(rows.freshness.refresh_ms);
-        let as_of = asked.checked_sub(Duration::from_millis(age_ms)).ok_or("its readings are too old")?;
+        let as_of = |key: &[String]| {
+            let own = rows.key_ages.iter().find(|it| it.key == key);
+            let oldest_ms = own.map_or(rows.freshness.oldest_ms, |it| it.oldest_ms).unwrap_or(0);
+            // The keeper may have shared an answer that was up to one refresh old.
+            let age = Duration::from_millis(u64::from(oldest_ms) + u64::from(rows.freshness.refresh_ms));
+            asked.checked_sub(age).ok_or("its readings are too old")
+        };
         let sample = |id: PointId, key: &[String]| match rows.bad_keys.iter().find(|bad| bad.key == key) {
             Some(bad) => Err(bad.why.clone()),
-            None => value_of(&points.all[id], rows).map(|value| Sample { value, as_of }),
+            None => Ok(Sample { value: value_of(&points.all[id], rows)?, as_of: as_of(key)? }),
         };
         Ok(self.points.iter().zip(keys).map(|(&id, key)| (id, sample(id, &key[..]))).collect())
     }

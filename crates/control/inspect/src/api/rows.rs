@@ -81,6 +81,16 @@ pub struct Rows {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unread: BTreeMap<String, BTreeSet<String>>,
     pub freshness: Freshness,
+    /// Of several keys, each with the age of the oldest reading that its own rows could depend on.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_ages: Vec<KeyAge>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct KeyAge {
+    pub key: Vec<String>,
+    /// `None` if no reading was used.
+    pub oldest_ms: Option<u32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -602,3 +602,14 @@ fn a_gateway_that_cannot_write_to_its_disk_is_a_trouble_of_its_site() {
     village.network().gateway("bus/f1b5").handle_disk_failing(true);
     village.site("p2", |it| it.troubles.iter().any(|it| it.is_of_a_disk()));
 }
+
+#[test]
+fn each_of_several_keys_is_as_old_as_its_own_readings() {
+    let view = "volts(B, V) if voltage(B, V). limit(I, V) if inverter(I, B, _), volts(B, V).";
+    let village = Village::start(&format!("{LIMIT} input voltage(bus; pu: number) at bus optional. {view}"));
+    for relation in ["voltage", "volts"] {
+        let ask = || village.inspector.rows(&village.snapshot, relation, Some("f1b5\nf1b6\nnone")).unwrap();
+        let ages = |rows: &crate::api::Rows| Vec::from_iter(rows.key_ages.iter().map(|it| it.oldest_ms));
+        until(|| ages(&ask()), |ages| matches!(ages[..], [Some(_), Some(_), None]));
+    }
+}
