@@ -178,7 +178,7 @@ impl Reader<'_> {
             }
             if let Some((line, gap)) = ends_just_short(&lines) {
                 let error = Diagnostic::error(format!("after this row, `{device}` would have none for {gap} s"));
-                let help = "a row no longer holds at its `until`, so end it when the next begins. If the gap is meant, give it a row of `none`";
+                let help = "a row no longer holds at its `until`, so the next must begin at that very time. If the gap is meant, give it a row of `none`";
                 return Err((line, Box::new(error.help(help))));
             }
             let row = |&Line { from, until, values: place, .. }: &Line| match place {
@@ -236,7 +236,8 @@ fn span_of(
     }
 }
 
-/// A row that ends as in 12:29 or 12:29:59, where the next begins at 12:30, with the gap. There is none if any two rows meet,
+/// A row that ends as in 12:29 or 12:29:59, where the next begins at 12:30, or at 12:30 where that begins at 12:31 or 12:30:01,
+/// with the gap. There is none if any two rows meet,
 /// since then the file's author knows what `until` means. But even such authors end a day at 23:59.
 fn ends_just_short(lines: &[Line]) -> Option<(u64, i64)> {
     let is_a_minute_or_a_day = |gap: i64| (1..=60).contains(&gap) || (23 * 3_600..=25 * 3_600).contains(&gap);
@@ -244,8 +245,9 @@ fn ends_just_short(lines: &[Line]) -> Option<(u64, i64)> {
     if let Some([one, next]) = lines.array_windows().find(is_short) {
         return Some((one.number, next.from - one.until));
     }
-    let gaps = || lines.array_windows().map(|[one, next]| (one.number, next.from - one.until, next.from));
-    let (line, gap, _) = gaps().find(|&(_, gap, next)| gap == 1 && next % 60 == 0 || gap == 60 && next % 300 == 0)?;
+    let gaps = || lines.array_windows().map(|[one, next]| (one.number, next.from - one.until, [one.until, next.from]));
+    let is_off_by_one = |gap, edge: i64| gap == 1 && edge % 60 == 0 || gap == 60 && edge % 300 == 0;
+    let (line, gap, _) = gaps().find(|&(_, gap, edges)| edges.into_iter().any(|edge| is_off_by_one(gap, edge)))?;
     gaps().all(|(_, gap, _)| gap > 0).then_some((line, gap))
 }
 

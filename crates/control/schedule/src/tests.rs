@@ -163,6 +163,17 @@ fn rows_that_end_just_short_of_the_next_are_refused() {
 }
 
 #[test]
+fn rows_that_begin_just_after_the_last_are_refused() {
+    let file = |from: &str| {
+        let rows = format!("i1,2027-01-19 12:00,2027-01-19 12:30,1\ni1,2027-01-19 {from},2027-01-19 13:00,2");
+        read(&format!("inverter,from,until,kw\n{rows}"), None).err()
+    };
+    assert!(file("12:30:01").unwrap().contains("none for 1 s"));
+    assert!(file("12:31").unwrap().contains("none for 60 s"));
+    assert_eq!([file("12:30"), file("12:40")], [None, None]);
+}
+
+#[test]
 fn an_open_quote_swallows_no_row() {
     let with_note = |note: &str| {
         read(&format!("inverter,from,kw,note\ni1,2027-01-19,1,{note}\ni2,2027-01-19,2,\n"), Some("1h"))
