@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque, vec_deque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use indexmap::IndexSet;
 use poletop_number::Number;
 use poletop_plan::Revision;
 use poletop_plan::overrides::Override;
@@ -18,6 +19,7 @@ use poletop_protocol::history::{
 };
 use poletop_protocol::message::encode;
 use poletop_protocol::timing::PATIENCE;
+use rustc_hash::FxBuildHasher;
 use smallvec::SmallVec;
 
 use crate::Instant;
@@ -59,7 +61,7 @@ pub struct History {
     overrides: Vec<(Arc<Override>, BTreeSet<u32>)>,
     /// By port, what the sensors have been told, and how many of those then had a use for it.
     limits: (Vec<Option<Limit>>, usize),
-    inputs: Vec<InputName>,
+    inputs: IndexSet<InputName, FxBuildHasher>,
     /// Each encoded, oldest first. The last has the number `count`.
     closed: VecDeque<Vec<u8>>,
     count: u32,
@@ -104,7 +106,7 @@ impl History {
             steady: None,
             overrides: Vec::new(),
             limits: (Vec::new(), 0),
-            inputs: Vec::new(),
+            inputs: IndexSet::default(),
             closed: VecDeque::new(),
             count: 0,
             asked_after: Cursor::default(),
@@ -284,10 +286,7 @@ impl History {
     }
 
     fn place_of(&mut self, name: InputName) -> u32 {
-        self.inputs.iter().position(|known| *known == name).unwrap_or_else(|| {
-            self.inputs.push(name);
-            self.inputs.len() - 1
-        }) as u32
+        self.inputs.insert_full(name).0 as u32
     }
 
     /// Of all the times that it is told, the gateway believes the one that was least delayed.
@@ -325,7 +324,7 @@ impl History {
 
     fn page_of(&self, periods: Vec<Vec<u8>>, devices: &Devices) -> Page {
         let outputs = devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone())).collect();
-        let (to_unix_ms, inputs) = (self.to_unix_ms.unwrap_or(0), self.inputs.clone());
+        let (to_unix_ms, inputs) = (self.to_unix_ms.unwrap_or(0), self.inputs.iter().cloned().collect());
         Page { boot: self.boot, to_unix_ms, inputs, outputs, periods, has_more: false }
     }
 
@@ -431,6 +430,21 @@ mod tests {
         let Spread { least, mean, most } = whole.spreads[0];
         assert_eq!((whole.covered_ms, [least, mean, most].map(Number::to_f64)), (60_000, [2.0, 3.0, 6.0]));
         assert_eq!((broken.covered_ms, broken.has_gap, broken.spreads[0].mean.to_f64()), (39_800, true, 4.0));
+    }
+
+    /// To look for each input's name among all the others took over 15 s.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "it measures how long the code takes")]
+    fn a_minute_of_very_many_inputs_is_closed_at_once() {
+        let (mut rig, name, columns) = (Rig::new(), "power".into(), ["kw".into()].into());
+        for id in 0..100_000 {
+            let device = DeviceName { table: "inverter".into(), id: format!("i{id}").into() };
+            let sensor = rig.devices.sensors.find_or_add(&device, &name, &columns);
+            rig.devices.sensors.set(sensor, rig.now..=rig.now, &[Number::default()], rig.now);
+        }
+        let began = std::time::Instant::now();
+        rig.history.close(rig.now + Duration::from_millis(100), Revision(1), &mut rig.devices);
+        assert!(rig.history.inputs.len() == 100_000 && began.elapsed().as_secs() < 5, "{:?}", began.elapsed());
     }
 
     #[test]

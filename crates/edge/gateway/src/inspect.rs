@@ -228,6 +228,7 @@ impl Gateway {
             };
             report.add_output(&port.name, output);
         }
+        report.sort();
         report
     }
 }

@@ -236,6 +236,12 @@ impl Report {
         }
     }
 
+    /// It must follow the last addition, since devices are looked for by halving.
+    pub fn sort(&mut self) {
+        self.readings.iter_mut().for_each(|input| input.readings.sort_by(|a, b| a.device.cmp(&b.device)));
+        self.outputs.iter_mut().for_each(|output| output.devices.sort_by(|a, b| a.device.cmp(&b.device)));
+    }
+
     /// The reading that a program would get, with these columns in this order. `None` if it would be missing.
     pub fn reading<'a>(
         &self,
@@ -244,7 +250,7 @@ impl Report {
         wanted: impl Iterator<Item = &'a str>,
     ) -> Option<Reading> {
         let mut of_input = self.readings.iter().filter(|input| *input.name == *name && *input.table == *table);
-        let found = of_input.find_map(|input| Some((input, input.readings.iter().find(|it| it.device == *device)?)));
+        let found = of_input.find_map(|input| Some((input, find(&input.readings, device, |it| &it.device)?)));
         let value = |column: &str| match found {
             Some((input, it)) => it.values.get(input.columns.iter().position(|known| **known == *column)?).copied(),
             None => Some(self.calendar?[["day", "hour"].iter().position(|&known| known == column)?]),
@@ -254,6 +260,10 @@ impl Report {
     }
 
     pub fn output(&self, name: &str, device: &str) -> Option<&OutputReport> {
-        self.outputs.iter().find(|output| *output.name == *name)?.devices.iter().find(|it| *it.device == *device)
+        find(&self.outputs.iter().find(|output| *output.name == *name)?.devices, device, |it| &it.device)
     }
+}
+
+fn find<'a, T>(sorted: &'a [T], device: &str, device_of: fn(&T) -> &str) -> Option<&'a T> {
+    sorted.get(sorted.partition_point(|it| device_of(it) < device)).filter(|it| device_of(it) == device)
 }

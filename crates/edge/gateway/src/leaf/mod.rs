@@ -32,6 +32,7 @@ use poletop_protocol::report::GatewayStep;
 use poletop_protocol::timing::{PATIENCE, SOONEST, TICK};
 use reporting::Currency;
 use running::{Answer, Running, Served};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::Instant;
@@ -62,6 +63,12 @@ pub struct Leaf {
 
 fn channel_of(duty: &Duty) -> Channel {
     Channel { tree: duty.tree, child: duty.position }
+}
+
+fn has_the_schedules_of(own: &[Input], other: &[Input]) -> bool {
+    let mut by_device = FxHashMap::<_, Vec<_>>::default();
+    own.iter().filter(|it| it.is_scheduled).for_each(|it| by_device.entry(&it.device).or_default().push(it));
+    other.iter().all(|it| !it.is_scheduled || by_device.get(&it.device).is_some_and(|own| own.contains(&it)))
 }
 
 impl Leaf {
@@ -101,8 +108,7 @@ impl Leaf {
         if self.plans.last().is_none_or(|newest| newest.superseded.is_some()) {
             let mut plan = Plan::new(duty.clone(), (as_of, tree_since), deadline, devices, out);
             let mut sent = self.plans.iter().filter(|it| it.is_reading).map(|it| &it.charge.duty.inputs);
-            plan.follows_the_same_rows =
-                sent.any(|sent| duty.inputs.iter().all(|input| !input.is_scheduled || sent.contains(input)));
+            plan.follows_the_same_rows = sent.any(|sent| has_the_schedules_of(sent, &duty.inputs));
             self.plans.push_snug(plan);
         }
     }

@@ -60,7 +60,7 @@ impl Page {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct InputName {
     pub device: DeviceName,
     pub name: Arc<str>,
