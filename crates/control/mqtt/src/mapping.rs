@@ -185,15 +185,16 @@ impl Mapping {
         Ok(cells)
     }
 
-    /// A local time that comes twice, or not at all, is taken for the earlier.
-    pub fn time(&self, record: Record<'_>) -> Result<Timestamp, Refusal> {
-        let local =
-            |text: &str| self.zone.as_ref()?.to_ambiguous_timestamp(text.parse::<DateTime>().ok()?).earlier().ok();
-        let written = |text: &str| text.parse().ok().or_else(|| local(text));
+    /// The earlier and the later that it can mean. They differ for a local time that comes twice, or not at all.
+    pub fn times(&self, record: Record<'_>) -> Result<[Timestamp; 2], Refusal> {
+        let local = |text: &str| {
+            let time = self.zone.as_ref()?.to_ambiguous_timestamp(text.parse::<DateTime>().ok()?);
+            Some([time.earlier().ok()?, time.later().ok()?])
+        };
+        let written = |text: &str| text.parse().ok().map(|time| [time; 2]).or_else(|| local(text));
+        let counted = |count| since_1970(count).map(|time| [time; 2]);
         let wanted = "a count since 1970, or a date and time with its offset or a `time_zone`";
-        self.config
-            .time
-            .read(record, wanted, |value| number(value).map_or_else(|| written(value.as_str()?), since_1970))
+        self.config.time.read(record, wanted, |value| number(value).map_or_else(|| written(value.as_str()?), counted))
     }
 
     /// For each field of `valid`, whether it is as it should be, if the record has it.

@@ -268,21 +268,25 @@ impl Meters {
 impl Sensor {
     fn take(&mut self, mapping: &Mapping, record: Record<'_>, arrival: Arrival) -> Result<(), Refusal> {
         let Arrival { now, started, is_retained } = arrival;
-        let (stamp, values) = (mapping.time(record)?, mapping.values(record, &self.divisors)?);
+        let ([earlier, later], values) = (mapping.times(record)?, mapping.values(record, &self.divisors)?);
         let age_of = |stamp| Duration::try_from(now.time.duration_since(stamp)).ok();
         let lead_of = |stamp: Timestamp| Duration::try_from(stamp.duration_since(now.time)).unwrap_or_default();
-        if !self.futures.is_empty() && self.futures.contains(&digest(stamp, &values)) {
+        if !self.futures.is_empty() && [earlier, later].iter().any(|&it| self.futures.contains(&digest(it, &values))) {
             return Err(Refusal::OnceFuture);
         }
+        // A front end whose meter has died may repeat its last message until the clocks show that time again.
+        let is_the_last = self.newest.as_ref().is_some_and(|last| last.stamp == earlier && last.values == values);
+        let stamp = if is_the_last || lead_of(later) > mapping.clock_error { earlier } else { later };
         if lead_of(stamp) > mapping.clock_error {
             self.futures.truncate(MOST_FUTURES - 1);
             self.futures.push_front(digest(stamp, &values));
             return Err(Refusal::Future(lead_of(stamp)));
         }
-        // A front end that loses its source sends the last value again, with its time and a bad quality.
-        let is_empty = |values: &[Option<f64>]| values.iter().all(Option::is_none);
-        if let Some(last) = self.newest.as_mut().filter(|last| stamp == last.stamp && !is_empty(&last.values))
-            && is_empty(&values)
+        // A front end that loses its source sends the last value again, with its time and a bad quality. And a backlog that spans the
+        // change of the clocks has two readings with one time.
+        if let Some(last) = self.newest.as_mut().filter(|last| stamp == last.stamp && last.values != values)
+            && !is_empty(&last.values)
+            && (is_empty(&values) || earlier != later && !is_retained)
         {
             last.values = values;
             return Ok(());
@@ -302,6 +306,10 @@ impl Sensor {
         self.newest = Some(Reading { stamp, taken, values });
         Ok(())
     }
+}
+
+fn is_empty(values: &[Option<f64>]) -> bool {
+    values.iter().all(Option::is_none)
 }
 
 /// Some publishers begin with a byte order mark, and some end with a NUL.

@@ -242,3 +242,26 @@ fn a_byte_order_mark_and_a_closing_nul_are_passed_over() {
     assert_eq!(bench.refusals("m/A1", format!("\u{feff}{}\0", json!({"ts": NOON, "v": 210}))), []);
     assert_eq!(bench.told(), json!([["bus/b1", 0.0, {"pu": 1.05}]]));
 }
+
+#[test]
+fn a_local_time_that_comes_twice_is_the_latest_that_has_come() {
+    let zone = "time_zone = 'America/Chicago'";
+    let change = "2027-11-07T07:00Z".parse::<Timestamp>().unwrap().as_second() - NOON;
+    let mut bench = load(&[&format!("{VOLTAGE}{zone}")]).unwrap();
+    let at = |time: &str, volts: u32| json!({"ts": format!("2027-11-07T{time}"), "v": volts});
+    for (second, time, volts, age) in
+        [(-3_000, "01:09:58", 200, 2.0), (5, "01:59:50", 202, 15.0), (9, "01:00:08", 204, 1.0)]
+    {
+        bench.1 = change + second;
+        assert_eq!(bench.read("m/A1", at(time, volts))[0][1], age, "{time}");
+    }
+    bench.1 = change + 601;
+    let backlog = json!([at("01:10", 190), at("01:40", 190), at("01:10", 220)]);
+    assert_eq!(bench.refusals("m/A1", backlog), [Refusal::Repeated]);
+    assert_eq!(bench.told(), json!([["bus/b1", 1.0, {"pu": 1.1}]]));
+
+    bench.1 = change - 3_000;
+    bench.read("m/77", at("01:10", 100));
+    bench.1 = change + 601;
+    assert_eq!(bench.refusals("m/77", at("01:10", 100)), [Refusal::Repeated], "a dead meter's last message");
+}
