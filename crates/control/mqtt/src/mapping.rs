@@ -158,8 +158,13 @@ impl Mapping {
     }
 
     pub fn records<'a>(&self, message: &'a Value) -> Result<impl Iterator<Item = Record<'a>> + use<'a>, Refusal> {
+        let whole = Record { item: message, message };
         let items = match (&self.config.each, message) {
-            (Some(list), _) => list.read(Record { item: message, message }, "a list", Value::as_array)?,
+            (Some(list), _) => match list.read(whole, "a list", Value::as_array) {
+                Ok(items) if !items.is_empty() => items,
+                _ if self.is_bad(whole) => std::slice::from_ref(message),
+                items => items?,
+            },
             (None, Value::Array(items)) => items,
             (None, _) => std::slice::from_ref(message),
         };
@@ -170,7 +175,7 @@ impl Mapping {
     /// quality often comes with no value.
     pub fn check_concerns(&self, record: Record<'_>) -> Result<(), Refusal> {
         let fields = || self.config.columns.values().map(|column| &column.field);
-        match fields().any(|field| field.find(record).is_some()) || self.qualities(record).any(|it| it == Some(false)) {
+        match fields().any(|field| field.find(record).is_some()) || self.is_bad(record) {
             true => Ok(()),
             false => Err(Refusal::Lacks(Vec::from_iter(fields().map(|field| &*field.name)).join("` or `"))),
         }
@@ -202,6 +207,10 @@ impl Mapping {
         let is_as =
             |found: &Value, good: &Value| found == good || number(good).is_some_and(|it| number(found) == Some(it));
         self.config.valid.iter().map(move |(field, good)| Some(is_as(field.find(record)?, good)))
+    }
+
+    fn is_bad(&self, record: Record<'_>) -> bool {
+        self.qualities(record).any(|is_good| is_good == Some(false))
     }
 
     /// `None` is a column that has no value.

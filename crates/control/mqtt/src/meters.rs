@@ -52,7 +52,7 @@ struct Input {
     sensors: HashMap<Vec<String>, Option<SensorId>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SensorId(usize);
 
 struct Sensor {
@@ -195,6 +195,8 @@ impl Meters {
         };
         let arrival = Arrival { now, started: self.started, is_retained };
         let (mut outcomes, mut unconcerned, mut is_for_any) = (Vec::new(), None, false);
+        // Each sensor that it names, and whether it gives that no value at all.
+        let mut withdraws = BTreeMap::new();
         for Input { mapping, sensors } in &self.inputs {
             let Some(cells) = mapping.pattern.cells(topic) else { continue };
             let records = mapping.records(&message).map_err(|refusal| unconcerned = Some(refusal));
@@ -209,10 +211,19 @@ impl Meters {
                         || Refusal::Stranger { table: mapping.config.table.clone(), key: named(mapping, &key) };
                     sensors.get(&key).copied().ok_or_else(stranger)
                 });
-                let take = |id: SensorId| self.sensors[id.0].take(mapping, record, arrival).map(|()| id);
-                outcomes.extend(found.transpose().map(|found| found.and_then(take)));
+                let take = |id: SensorId| {
+                    let values = mapping.values(record, &self.sensors[id.0].divisors);
+                    *withdraws.entry(id).or_insert(true) &= values.as_deref().is_ok_and(is_empty);
+                    (Some(id), values.and_then(|it| self.sensors[id.0].take(mapping, record, it, arrival)).map(|()| id))
+                };
+                outcomes.extend(found.transpose().map(|found| found.map_or_else(|refusal| (None, Err(refusal)), take)));
             }
         }
+        let heed = |(id, outcome): (Option<SensorId>, Result<_, _>)| match id {
+            Some(id) if withdraws[&id] && !is_retained && self.sensors[id.0].withdraw(self.started) => Ok(id),
+            _ => outcome,
+        };
+        let mut outcomes = Vec::from_iter(outcomes.into_iter().map(heed));
         outcomes.iter().flatten().for_each(|&sensor| self.tell_later(sensor));
         outcomes.extend(unconcerned.filter(|_| !is_for_any).map(Err));
         outcomes
@@ -266,9 +277,25 @@ impl Meters {
 }
 
 impl Sensor {
-    fn take(&mut self, mapping: &Mapping, record: Record<'_>, arrival: Arrival) -> Result<(), Refusal> {
+    /// A last will is written when its meter connects, so its time says nothing. It disowns the newest reading, even one that the
+    /// gateway has from an earlier driver. Returns true if that is news.
+    fn withdraw(&mut self, started: Duration) -> bool {
+        let is_news = self.newest.as_ref().is_none_or(|last| !is_empty(&last.values) || last.taken < started);
+        let (stamp, taken) = self.newest.as_ref().map_or((Timestamp::MIN, started), |last| (last.stamp, last.taken));
+        self.newest =
+            Some(Reading { stamp, taken: taken.max(started), values: vec![None; self.divisors.len()].into() });
+        is_news
+    }
+
+    fn take(
+        &mut self,
+        mapping: &Mapping,
+        record: Record<'_>,
+        values: Box<[Option<f64>]>,
+        arrival: Arrival,
+    ) -> Result<(), Refusal> {
         let Arrival { now, started, is_retained } = arrival;
-        let ([earlier, later], values) = (mapping.times(record)?, mapping.values(record, &self.divisors)?);
+        let [earlier, later] = mapping.times(record)?;
         let age_of = |stamp| Duration::try_from(now.time.duration_since(stamp)).ok();
         let lead_of = |stamp: Timestamp| Duration::try_from(stamp.duration_since(now.time)).unwrap_or_default();
         if !self.futures.is_empty() && [earlier, later].iter().any(|&it| self.futures.contains(&digest(it, &values))) {
@@ -296,12 +323,11 @@ impl Sensor {
             return Err(Refusal::Repeated);
         }
         let age = age_of(stamp).unwrap_or_default() + mapping.clock_error - lead_of(stamp);
-        let taken = now.since_boot.checked_sub(age).filter(|&taken| taken >= started);
-        // A withdrawal needs no witness, and the gateway may still have the reading from an earlier driver.
-        let taken = match taken {
-            _ if is_empty(&values) => taken.unwrap_or(started),
+        // A withdrawal needs no witness. The gateway may have a reading from an earlier driver, and keeps whichever is later.
+        let taken = match now.since_boot.checked_sub(age) {
+            taken if is_empty(&values) => taken.unwrap_or_default(),
             _ if is_retained => return Err(Refusal::Retained),
-            taken => taken.ok_or(Refusal::BeforeStart)?,
+            taken => taken.filter(|&taken| taken >= started).ok_or(Refusal::BeforeStart)?,
         };
         self.newest = Some(Reading { stamp, taken, values });
         Ok(())

@@ -226,10 +226,10 @@ fn a_driver_that_has_forgotten_everything_takes_no_value_that_it_has_not_witness
 }
 
 #[test]
-fn a_withdrawal_that_was_missed_still_counts_and_makes_no_meter_look_slow() {
+fn a_withdrawal_that_was_missed_still_counts_and_is_as_old_as_it_says() {
     let mut bench = load(&[VOLTAGE]).unwrap();
     assert_eq!(bench.retained(&json!({"ts": NOON - 86_400, "v": null})), []);
-    assert_eq!(bench.told(), json!([["bus/b1", 9e3, {"pu": null}]]));
+    assert_eq!(bench.told(), json!([["bus/b1", 1e4, {"pu": null}]]), "as old as the machine's boot");
     bench.read("m/A1", json!({"ts": NOON - 2, "v": 200}));
     assert_eq!(bench.retained(&json!({"ts": NOON - 3, "v": null})), [Refusal::Repeated]);
     assert_eq!(bench.retained(&json!({"ts": NOON - 1, "v": null})), []);
@@ -264,4 +264,30 @@ fn a_local_time_that_comes_twice_is_the_latest_that_has_come() {
     bench.read("m/77", at("01:10", 100));
     bench.1 = change + 601;
     assert_eq!(bench.refusals("m/77", at("01:10", 100)), [Refusal::Repeated], "a dead meter's last message");
+}
+
+#[test]
+fn a_withdrawal_that_is_heard_live_counts_whatever_its_time() {
+    let input = format!("{VOLTAGE}valid.q = 'good'\neach = 'list'");
+    let good = |time| json!({"q": "good", "list": [{"ts": time, "v": 210}]});
+    let wills =
+        [json!({"ts": NOON - 60}), json!({}), json!({"ts": NOON + 60}), json!({"list": []}), json!({"list": [{}]})];
+    for mut will in wills {
+        will["q"] = json!("bad");
+        let mut bench = load(&[&input]).unwrap();
+        assert_eq!(
+            bench.read("m/A1", will.clone())[0][2],
+            json!({"pu": null}),
+            "the gateway may have an earlier driver's"
+        );
+        for age in [5, 4] {
+            assert_eq!(bench.read("m/A1", good(NOON - age))[0][2], json!({"pu": 1.05}));
+            assert_eq!(bench.read("m/A1", will.clone()), json!([["bus/b1", age as f64, {"pu": null}]]), "{will}");
+            assert_eq!(bench.refusals("m/A1", good(NOON - age)), [Refusal::Repeated]);
+        }
+    }
+    let mut bench = load(&[&input]).unwrap();
+    let history = json!({"list": [{"ts": NOON, "v": 210, "q": "good"}, {"ts": NOON - 9, "q": "bad"}]});
+    assert_eq!(bench.refusals("m/A1", history), [Refusal::Repeated]);
+    assert_eq!(bench.told(), json!([["bus/b1", 0.0, {"pu": 1.05}]]));
 }

@@ -71,9 +71,9 @@ pub struct Sample {
 
 impl Sample {
     /// It has no columns, so the input is missing from then on.
-    pub(crate) fn withdrawal(device: DeviceName, input: Arc<str>, at: Duration) -> Sample {
+    pub(crate) fn withdrawal(device: DeviceName, input: Arc<str>, taken: Duration) -> Sample {
         let (columns, values, before_boot) = Default::default();
-        Sample { device, input, columns, values, taken: at, before_boot, arrived: at, shown_for: None }
+        Sample { device, input, columns, values, taken, before_boot, arrived: now(), shown_for: None }
     }
 
     /// That column, if this is the device's `power`.

@@ -289,6 +289,17 @@ impl Sensors {
         id
     }
 
+    /// Whether a sample with other columns than the last is older than that. [`Sensors::set`] puts any others in order.
+    pub fn is_overtaken(
+        &self,
+        name: &(DeviceName, Arc<str>),
+        columns: &Columns,
+        span: &RangeInclusive<Instant>,
+    ) -> bool {
+        let Some(sensor) = self.ids.get(name).map(|id| &self.sensors[id.0]) else { return false };
+        *span.start() < sensor.sampled && sensor.sampled <= *span.end() && sensor.columns != *columns
+    }
+
     pub fn find(&self, input: &Input) -> Option<SensorId> {
         self.ids.get(&(input.device.clone(), input.known_name().clone())).copied()
     }
@@ -326,7 +337,7 @@ impl Sensors {
             sensor.gaps.retain(|gap| arrived - gap.until < REMEMBERED);
             sensor.gaps.push_snug(Gap { last: sensor.term(), until: arrived, missed_by });
         }
-        if age > sensor.shelf_lives.shortest.longest() {
+        if age > sensor.shelf_lives.shortest.longest() && !values.is_empty() {
             sensor.lapses = [sensor.lapses[1], Some((arrived, age))];
         }
         sensor.period = if is_first { Duration::ZERO } else { arrived - sensor.arrived };

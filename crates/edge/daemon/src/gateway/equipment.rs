@@ -83,12 +83,15 @@ impl Driver for Equipment {
                 Event::Samples(samples) => {
                     for sample in samples {
                         let name = (sample.device, sample.input);
+                        let taken = from_drivers(sample.taken) - sample.before_boot..=from_drivers(sample.arrived);
+                        if gateway.is_overtaken(&name, &sample.columns, &taken) {
+                            continue;
+                        }
                         let sensor = match sample.shown_for {
                             Some(age) => gateway.slow_sensor(&name, &sample.columns, age),
                             None => gateway.sensor(&name.0, &name.1, &sample.columns),
                         };
                         if let Some(sensor) = sensor {
-                            let taken = from_drivers(sample.taken) - sample.before_boot..=from_drivers(sample.arrived);
                             gateway.handle_sample_within(sensor, taken, &sample.values);
                         } else if !std::mem::replace(&mut self.has_too_many_inputs, true) {
                             tracing::warn!(

@@ -13,21 +13,26 @@ const STUMBLE: Duration = Duration::from_secs(1);
 
 /// Each input that has had a sample, and since when it has been withheld.
 #[derive(Default)]
-pub struct Disowning(Vec<(DeviceName, Arc<str>, Option<Duration>)>);
+pub struct Disowning {
+    inputs: Vec<(DeviceName, Arc<str>, Option<Duration>)>,
+    /// The date of the last samples. A withdrawal bears it, since the next may be dated by a poll from before the withdrawal.
+    pub last_taken: Duration,
+}
 
 impl Disowning {
     /// Takes the samples of a poll, and whether the device withheld any. Gives one with no columns for each input that is withdrawn.
     pub fn follow(&mut self, samples: &[Sample], is_any_withheld: bool, now: Duration) -> Vec<Sample> {
-        for (.., withheld) in self.0.iter_mut().filter(|_| is_any_withheld) {
+        for (.., withheld) in self.inputs.iter_mut().filter(|_| is_any_withheld) {
             withheld.get_or_insert(now);
         }
         for Sample { device, input, .. } in samples {
-            match self.0.iter_mut().find(|it| (&it.0, &it.1) == (device, input)) {
+            match self.inputs.iter_mut().find(|it| (&it.0, &it.1) == (device, input)) {
                 Some((.., withheld)) => *withheld = None,
-                None => self.0.push((device.clone(), input.clone(), None)),
+                None => self.inputs.push((device.clone(), input.clone(), None)),
             }
         }
-        let disowned = self.0.extract_if(.., |(.., withheld)| withheld.is_some_and(|since| since + STUMBLE <= now));
-        disowned.map(|(device, input, _)| Sample::withdrawal(device, input, now)).collect()
+        let disowned =
+            self.inputs.extract_if(.., |(.., withheld)| withheld.is_some_and(|since| since + STUMBLE <= now));
+        disowned.map(|(device, input, _)| Sample::withdrawal(device, input, self.last_taken)).collect()
     }
 }

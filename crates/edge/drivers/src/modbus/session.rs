@@ -325,6 +325,7 @@ impl<E: Equipment> Session<E> {
         }
         if let Some(sample) = samples.first() {
             self.seat.with_cadence(|it| it.note_samples(sample.taken, has_signs));
+            self.disowning.last_taken = sample.taken;
         }
         self.seat.ledger.deliver(samples);
         false

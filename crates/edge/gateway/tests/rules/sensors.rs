@@ -170,3 +170,16 @@ fn a_gateway_that_starts_holds_no_frame_back_for_a_meter_that_was_already_silent
     rig.wait(TICK * 2);
     assert!(rig.hosts[0].readings.is_some());
 }
+
+#[test]
+fn a_withdrawal_and_a_reading_each_give_way_to_a_later_one() {
+    let (mut rig, name) = (with_a_meter(), (device(), "power".into()));
+    let (none, kw) = ([].into(), ["kw".into()].into());
+    let is_overtaken =
+        |rig: &Rig, columns, age| rig.gateway.is_overtaken(&name, columns, &(rig.now - ms(age)..=rig.now));
+    sample(&mut rig, ms(100), 4.0);
+    assert!(is_overtaken(&rig, &none, 200) && !is_overtaken(&rig, &none, 101));
+    let sensor = rig.gateway.sensor(&name.0, &name.1, &none).unwrap();
+    rig.gateway.handle_sample(sensor, rig.now - ms(50), &[]);
+    assert!(is_overtaken(&rig, &kw, 60) && !is_overtaken(&rig, &kw, 40));
+}
