@@ -6,6 +6,7 @@
 mod broker;
 mod clock;
 mod feed;
+mod link;
 mod mapping;
 mod meters;
 mod refusals;
@@ -19,10 +20,11 @@ use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use poletop_edge::command::configs_under;
 use poletop_edge::gateway;
 use poletop_language::Grid;
+use rumqttc::Publish;
 use serde::Deserialize;
 
 use crate::broker::{Broker, BrokerConfig, Heard};
@@ -30,7 +32,7 @@ use crate::clock::Clock;
 use crate::feed::Feed;
 use crate::mapping::InputConfig;
 use crate::meters::{Message, Meters};
-use crate::refusals::Refusals;
+use crate::refusals::{Refusal, Refusals};
 
 /// Paths are relative to the file.
 #[derive(Deserialize)]
@@ -79,10 +81,16 @@ impl Driver {
 
     /// Subscribes once, and leaves.
     pub fn check(mut self) -> Result<()> {
-        self.clock.read().context(refusals::Refusal::NoClock)?;
+        self.clock.read().context(Refusal::NoClock)?;
+        self.broker.add_to_its_id("-check");
         runtime()?.block_on(async {
-            while !matches!(self.broker.next().await?, Heard::Subscribed) {}
-            Ok(())
+            loop {
+                match self.broker.next().await? {
+                    Heard::Subscribed => return Ok(()),
+                    Heard::Refused(why) => bail!(why),
+                    _ => {}
+                }
+            }
         })
     }
 
@@ -96,21 +104,28 @@ impl Driver {
                 tasks.spawn_local(feed.clone().run(index, meters.clone()));
             }
             tasks.spawn_local(sum_up(refusals.clone(), meters.clone(), feeds.clone()));
+        } else {
+            broker.add_to_its_id("-print");
         }
         tasks.block_on(&runtime()?, async {
             loop {
                 let message = broker.next_message().await;
                 let (meters, refusals) = (&mut *meters.borrow_mut(), &mut *refusals.borrow_mut());
-                let heard = Message { topic: &message.topic, payload: &message.payload, is_retained: message.retain };
-                for outcome in meters.take(heard, clock.read()) {
+                let (topic, outcomes) = match &message {
+                    Ok(Publish { topic, payload, retain, .. }) => {
+                        (topic, meters.take(Message { topic, payload, is_retained: *retain }, clock.read()))
+                    }
+                    Err((topic, length)) => (topic, vec![Err(Refusal::TooLong(*length))]),
+                };
+                for outcome in outcomes {
                     match (outcome, show) {
                         (Ok(sensor), Some(show)) => show(meters.show(sensor, poletop_drivers::now())),
-                        (Err(refusal), Some(show)) => show(format!("{:?} is ignored: {refusal}", message.topic)),
+                        (Err(refusal), Some(show)) => show(format!("{topic:?} is ignored: {refusal}")),
                         (Ok(sensor), None) => {
                             refusals.note_reading();
                             feeds[meters.gateway_of(sensor)].wake();
                         }
-                        (Err(refusal), None) => refusals.note(&message.topic, &refusal),
+                        (Err(refusal), None) => refusals.note(topic, &refusal),
                     }
                 }
             }

@@ -202,20 +202,24 @@ impl Mapping {
         self.config.time.read(record, wanted, |value| number(value).map_or_else(|| written(value.as_str()?), counted))
     }
 
-    /// For each field of `valid`, whether it is as it should be, if the record has it.
-    fn qualities(&self, record: Record<'_>) -> impl Iterator<Item = Option<bool>> {
+    /// Whether it has a field of `valid` that is not as it should be.
+    fn is_bad(&self, record: Record<'_>) -> bool {
         let is_as =
             |found: &Value, good: &Value| found == good || number(good).is_some_and(|it| number(found) == Some(it));
-        self.config.valid.iter().map(move |(field, good)| Some(is_as(field.find(record)?, good)))
+        self.config.valid.iter().any(|(field, good)| field.find(record).is_some_and(|found| !is_as(found, good)))
     }
 
-    fn is_bad(&self, record: Record<'_>) -> bool {
-        self.qualities(record).any(|is_good| is_good == Some(false))
+    /// A field of `valid` that it should have, and has not. OPC UA and Protocol Buffers leave out a 0 or a `false`.
+    pub fn lacked_quality(&self, record: Record<'_>) -> Option<&str> {
+        let is_needed = |good: &Value| *good != false && number(good) != Some(0.0);
+        let (field, _) =
+            self.config.valid.iter().find(|(field, good)| is_needed(good) && field.find(record).is_none())?;
+        (!self.is_bad(record)).then_some(&field.name)
     }
 
     /// `None` is a column that has no value.
     pub fn values(&self, record: Record<'_>, divisors: &[f64]) -> Result<Box<[Option<f64>]>, Refusal> {
-        let is_valid = self.qualities(record).all(|is_good| is_good == Some(true));
+        let is_valid = !self.is_bad(record) && self.lacked_quality(record).is_none();
         let value = |(column, divisor): (&Column, &f64)| {
             if !is_valid || column.field.find(record).is_none_or(Value::is_null) {
                 return Ok(None);

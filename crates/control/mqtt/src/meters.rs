@@ -17,7 +17,7 @@ use crate::clock::Now;
 use crate::mapping::{InputConfig, Mapping, Record};
 use crate::refusals::Refusal;
 
-const LONGEST_MESSAGE: usize = 1 << 20;
+pub const LONGEST_MESSAGE: usize = 1 << 20;
 /// How many of a sensor's messages from the future are remembered. A broker retains only the last.
 const MOST_FUTURES: usize = 32;
 /// A gateway takes lines of 4 MiB.
@@ -211,6 +211,8 @@ impl Meters {
                         || Refusal::Stranger { table: mapping.config.table.clone(), key: named(mapping, &key) };
                     sensors.get(&key).copied().ok_or_else(stranger)
                 });
+                let lacked = mapping.lacked_quality(record).filter(|_| matches!(found, Ok(Some(_))));
+                outcomes.extend(lacked.map(|field| (None, Err(Refusal::NoQuality(field.into())))));
                 let take = |id: SensorId| {
                     let values = mapping.values(record, &self.sensors[id.0].divisors);
                     *withdraws.entry(id).or_insert(true) &= values.as_deref().is_ok_and(is_empty);

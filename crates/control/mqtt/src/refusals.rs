@@ -14,6 +14,8 @@ pub enum Refusal {
     NotJson(String),
     #[error("it has no `{0}`")]
     Lacks(String),
+    #[error("it has no `{0}`, which `valid` asks for, so its input is missing")]
+    NoQuality(String),
     #[error("`{field}` is {found}, which is not {wanted}")]
     Unreadable { field: String, found: String, wanted: &'static str },
     #[error("no {table} in the grid model has {key}")]

@@ -291,3 +291,14 @@ fn a_withdrawal_that_is_heard_live_counts_whatever_its_time() {
     assert_eq!(bench.refusals("m/A1", history), [Refusal::Repeated]);
     assert_eq!(bench.told(), json!([["bus/b1", 0.0, {"pu": 1.05}]]));
 }
+
+#[test]
+fn a_quality_may_be_left_out_only_if_it_is_zero_and_any_other_is_asked_for_by_name() {
+    let message = json!({"ts": NOON, "v": 210});
+    let mut bench = load(&[&format!("{VOLTAGE}valid.StatusCode = 0\nvalid.fault = false")]).unwrap();
+    assert_eq!(bench.read("m/A1", message.clone())[0][2], json!({"pu": 1.05}));
+    assert_eq!(bench.read("m/A1", json!({"ts": NOON, "StatusCode": 0x8000_0000_u32}))[0][2], json!({"pu": null}));
+    let mut bench = load(&[&format!("{VOLTAGE}valid.q = 'good'")]).unwrap();
+    assert_eq!(bench.refusals("m/A1", message), [Refusal::NoQuality("q".into())]);
+    assert_eq!(bench.told()[0][2], json!({"pu": null}));
+}
