@@ -176,6 +176,11 @@ impl RegisterMap {
             signs.words.extend(point.words(registers)?);
             signs.are_late.resize(signs.words.len(), !early.iter().any(|read| covers(read, point)));
         }
+        // A rule that steps an output from what it holds must not step again on the same measurement.
+        let is_an_output =
+            |it: &Point| self.output.values().any(|own| (own.table, own.address) == (it.table, it.address));
+        let measured = self.input.values().flatten().filter(|(name, it)| ***name != *"limit_kw" && !is_an_output(it));
+        signs.others.extend(measured.filter_map(|(_, point)| point.words(registers)).flatten());
         Some(signs)
     }
 }

@@ -19,6 +19,8 @@ pub struct Signs {
     pub are_late: Vec<bool>,
     /// The addresses that they were read from, if those can change. Signs from elsewhere differ, and show no life by that.
     pub origin: Vec<Range<u16>>,
+    /// Measurements that may be stored a moment after the signs. A change in them is news, though it shows no life.
+    pub others: Vec<u16>,
 }
 
 impl Signs {
@@ -39,6 +41,8 @@ pub struct Freshness {
     change_seen: Duration,
     /// The date of a change that was seen too late in the last poll to vouch for all of that.
     owed: Option<Duration>,
+    /// The date of the last samples, and the [other measurements](Signs::others) in those.
+    last_given: Option<(Duration, Vec<u16>)>,
 }
 
 impl Freshness {
@@ -51,12 +55,28 @@ impl Freshness {
             has_changed: false,
             change_seen: Duration::ZERO,
             owed: None,
+            last_given: None,
         }
     }
 
     /// The time that the samples of a poll begun at `asked` may claim, or `None` if they must be dropped.
+    pub fn date_poll(&mut self, asked: Duration, mut signs: Signs) -> Option<Duration> {
+        let others = std::mem::take(&mut signs.others);
+        let date = self.date_by_signs(asked, signs)?;
+        self.last_given = Some((date, others));
+        Some(date)
+    }
+
+    /// For a poll that has no date of its own: that of the last samples, if it has other measurements than they had. So those
+    /// are put right, and count for no longer.
+    pub fn date_amendment(&mut self, others: Vec<u16>) -> Option<Duration> {
+        let (date, last) = self.last_given.as_mut().filter(|(_, last)| *last != others)?;
+        *last = others;
+        Some(*date)
+    }
+
     /// A change vouches only for what is read after it, which may be the next poll.
-    pub fn date_poll(&mut self, asked: Duration, Signs { words, are_late, origin }: Signs) -> Option<Duration> {
+    fn date_by_signs(&mut self, asked: Duration, Signs { words, are_late, origin, .. }: Signs) -> Option<Duration> {
         if origin != self.origin {
             *self = Freshness { origin, ..Freshness::new(self.steady) };
         }
@@ -130,7 +150,7 @@ mod tests {
             freshness
                 .date_poll(
                     Duration::from_secs(at),
-                    Signs { words: words.into(), are_late: vec![false, true], origin: Vec::new() },
+                    Signs { words: words.into(), are_late: vec![false, true], ..Signs::default() },
                 )
                 .map(|at| at.as_secs())
         };
@@ -145,7 +165,7 @@ mod tests {
             freshness
                 .date_poll(
                     Duration::from_secs(at),
-                    Signs { words: vec![word], are_late: vec![is_late], origin: Vec::new() },
+                    Signs { words: vec![word], are_late: vec![is_late], ..Signs::default() },
                 )
                 .map(|at| at.as_secs())
         };

@@ -19,7 +19,7 @@ use super::{Equipment, Poll, Seat, SharedLine, Turn, changed, doubted_until, if_
 use crate::identity::Stranger;
 use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::witness::LEAST_POWER_ERROR_KW;
-use crate::{Status, TroubleKind, now};
+use crate::{Sample, Status, TroubleKind, now};
 
 pub const POLL: Duration = Duration::from_millis(200);
 /// How often a device is polled while its next measurement is due.
@@ -309,12 +309,15 @@ impl<E: Equipment> Session<E> {
     fn report(&mut self, Poll { mut samples, signs_of_life, .. }: Poll) -> bool {
         let (asked, has_signs) = (self.seat.cadence.get().began(), signs_of_life.is_some());
         if let Some(signs) = signs_of_life {
-            let taken = self.freshness.date_poll(asked, signs);
+            let (others, taken) = (signs.others.clone(), self.freshness.date_poll(asked, signs));
             let is_frozen = self.freshness.unchanged_for(asked) > FROZEN;
             let Some(taken) = taken else {
                 self.is_watching = self.freshness.expects_a_measurement(asked);
                 if self.is_watching {
                     self.next_poll = asked + WATCH;
+                }
+                if let Some(taken) = self.freshness.date_amendment(others) {
+                    self.seat.ledger.deliver(samples.into_iter().map(|sample| Sample { taken, ..sample }).collect());
                 }
                 return is_frozen;
             };

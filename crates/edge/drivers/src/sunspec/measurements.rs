@@ -100,6 +100,7 @@ impl Frame {
             words,
             are_late,
             origin: self.block.pieces.iter().map(|it| address + it.start..address + it.end).collect(),
+            others: Vec::new(),
         }
     }
 

@@ -449,3 +449,17 @@ fn a_stray_byte_after_each_serial_answer_is_no_second_answer() {
         assert_readings_are_right(&gateway);
     }
 }
+
+#[test]
+fn a_value_that_is_stored_after_its_sign_of_life_is_read_and_is_no_newer_for_that() {
+    let device = Device::over_tcp();
+    device.set_map("signs_of_life = [{ address = 1 }]\ninput.level.raw = { address = 0 }");
+    (0..2).for_each(|register| device.set(register, 7));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    until(|| device.state().reads.len() > 3);
+    device.set(1, 8);
+    gateway.await_sample("a level raw=7");
+    device.set(0, 9);
+    gateway.await_sample("a level raw=9");
+    assert!(matches!(&gateway.samples[..], [first, second] if first.taken == second.taken));
+}
