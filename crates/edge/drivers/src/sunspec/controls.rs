@@ -69,6 +69,10 @@ impl Controls {
         self.each[place_of(output)?].as_mut().ok()
     }
 
+    pub fn doubt_long_timers(&mut self) {
+        self.each.iter_mut().flatten().for_each(Control::doubt_a_long_timer);
+    }
+
     /// Those that its controls are in.
     pub fn models(&self) -> impl Iterator<Item = u16> {
         self.each.iter().flatten().map(Control::model)

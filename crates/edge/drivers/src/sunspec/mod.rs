@@ -70,6 +70,8 @@ pub struct Inverter {
     standing: (Vec<u16>, Duration),
     phases: KnownPhases,
     claimed_kw: Option<Number>,
+    /// Its last poll gave no measurements, as when it is off behind a logger.
+    may_be_off: bool,
     logged: Quirks,
 }
 
@@ -88,6 +90,7 @@ impl Inverter {
             standing: Default::default(),
             phases: KnownPhases::default(),
             claimed_kw: None,
+            may_be_off: false,
             logged: Quirks::new(),
             options,
         }
@@ -260,6 +263,10 @@ impl Equipment for Inverter {
             Err(error) => Err(error),
         };
         self.log_quirks();
+        let is_measuring = poll.as_ref().is_ok_and(|poll| poll.signs_of_life.is_some());
+        if std::mem::replace(&mut self.may_be_off, !is_measuring) && is_measuring {
+            self.note_lost_contact();
+        }
         // The device may be restarting, with other settings.
         poll.inspect_err(|_| self.ratings_due = Duration::ZERO)
     }
@@ -270,6 +277,10 @@ impl Equipment for Inverter {
 
     fn unchecked_for(&self) -> Duration {
         now() - self.controls.last_read
+    }
+
+    fn note_lost_contact(&mut self) {
+        self.controls.doubt_long_timers();
     }
 
     fn lacks(&self, output: &str) -> Option<String> {

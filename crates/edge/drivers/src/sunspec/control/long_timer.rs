@@ -41,6 +41,11 @@ impl Control {
         }
     }
 
+    /// A device that restarts may keep its timer's length and lose the countdown. A short one is soon started again anyway.
+    pub fn doubt_a_long_timer(&mut self) {
+        self.memory.timer_started.take_if(|(_, seconds)| *seconds > SHORT_S);
+    }
+
     /// The device has called this request illegal. Returns true if it was for a long timer, so that a shorter will be tried.
     pub fn shorten_the_timer(&mut self, request: &Request) -> bool {
         let seconds = request.target.timer_s;
