@@ -37,8 +37,8 @@ pub struct Port(Arc<Mutex<Inner>>);
 #[derive(Debug)]
 struct Inner {
     port: SerialPort,
-    /// The unit and the function that have been asked, until the answer is whole.
-    awaited: Option<[u8; 2]>,
+    /// How the answer should begin, until it is whole.
+    awaited: Option<[u8; 3]>,
     /// The whole of that request, until its echo has come.
     unechoed: Vec<u8>,
     echoes: Echoes,
@@ -96,10 +96,11 @@ impl Inner {
     }
 
     /// After each byte: takes the echo or the answer that ends with it.
-    fn sift(&mut self, question: [u8; 2]) {
+    fn sift(&mut self, question: [u8; 3]) {
         let is_its_own_answer = matches!(question[1], 5 | 6);
         let may_echo = !self.unechoed.is_empty() && (!is_its_own_answer || self.echoes.load(Relaxed));
-        if may_echo && self.heard.ends_with(&self.unechoed) {
+        let before_an_echo = self.heard.strip_suffix(&self.unechoed[..]).filter(|_| may_echo);
+        if before_an_echo.is_some_and(|before| before.len() <= unfinished_from(&self.heard, question)) {
             self.echoes.store(true, Relaxed);
             self.unechoed.clear();
             self.heard.clear();
@@ -126,8 +127,26 @@ pub fn body_length(function: u8, next: u8) -> usize {
     }
 }
 
+/// The unit, the function, and then the count of bytes for a read, or else the first byte of the address.
+fn start_of_the_answer(&[unit, function, address, _, high, low]: &[u8; 6]) -> [u8; 3] {
+    let count = u16::from_be_bytes([high, low]);
+    match function {
+        1 | 2 => [unit, function, count.div_ceil(8) as u8],
+        ..=LAST_READ => [unit, function, 2_u16.wrapping_mul(count) as u8],
+        _ => [unit, function, address],
+    }
+}
+
+/// Where an answer has begun as it should and is not yet whole, or else the end. What follows that is data, whatever it looks like.
+fn unfinished_from(heard: &[u8], start: [u8; 3]) -> usize {
+    let length = 1 + body_length(start[1], start[2]) + size_of::<u16>();
+    (heard.len().saturating_sub(length - 1)..heard.len())
+        .find(|&at| heard[at..].starts_with(&start))
+        .unwrap_or(heard.len())
+}
+
 /// The answer that ends with the last of these bytes.
-fn answer_at_the_end(heard: &[u8], [unit, function]: [u8; 2]) -> Option<&[u8]> {
+fn answer_at_the_end(heard: &[u8], question @ [unit, function, _]: [u8; 3]) -> Option<&[u8]> {
     let is_answer = |frame: &&[u8]| {
         let [from, kind, bytes, ..] = **frame else { return false };
         let length = 1 + body_length(kind, bytes) + size_of::<u16>();
@@ -135,7 +154,7 @@ fn answer_at_the_end(heard: &[u8], [unit, function]: [u8; 2]) -> Option<&[u8]> {
         // The checksum of a frame together with its own is 0.
         is_wanted && frame.len() == length && CHECKSUM.checksum(frame) == 0
     };
-    (0..heard.len()).map(|start| &heard[start..]).find(is_answer)
+    (0..unfinished_from(heard, question)).map(|start| &heard[start..]).find(is_answer)
 }
 
 impl AsyncRead for Port {
@@ -154,7 +173,7 @@ impl AsyncRead for Port {
 impl AsyncWrite for Port {
     fn poll_write(self: Pin<&mut Self>, task: &mut task::Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let mut inner = self.lock();
-        inner.awaited = inner.awaited.or(bytes.first_chunk().copied());
+        inner.awaited = inner.awaited.or(bytes.first_chunk().map(start_of_the_answer));
         let written = ready!(Pin::new(&mut inner.port).poll_write(task, bytes))?;
         inner.unechoed.extend(&bytes[..written]);
         Poll::Ready(Ok(written))
@@ -182,9 +201,19 @@ mod tests {
         let answers = [&[1, 1, 1, 1][..], &[1, 3, 2, 1, 3], &[1, 0x83, 2], &[1, 6, 0, 14, 0, 1]].map(framed);
         let noises = (0..=255).map(|byte| vec![byte]).chain([framed(&[2, 3, 2, 0, 0])]);
         for (noise, answer) in noises.flat_map(|noise| answers.iter().map(move |answer| (noise.clone(), answer))) {
-            let (heard, question) = ([noise, answer.clone()].concat(), [1, answer[1] & !REFUSED]);
+            let (heard, question) = ([noise, answer.clone()].concat(), [1, answer[1] & !REFUSED, answer[2]]);
             let first = (0..=heard.len()).find_map(|end| answer_at_the_end(&heard[..end], question));
             assert_eq!(first, Some(&answer[..]), "{heard:?}");
+        }
+    }
+
+    #[test]
+    fn data_that_looks_like_an_answer_does_not_end_the_real_one() {
+        for inner in [&[1, 0x23, 0x85, 7, 0xd0, 0][..], &[1, 0x83, 2], &[1, 3, 2, 0, 7]].map(framed) {
+            let mut data = [&[1, 3, 12, 0][..], &inner].concat();
+            data.resize(3 + 12, 9);
+            let (heard, question) = (framed(&data), start_of_the_answer(&[1, 3, 0, 0, 0, 6]));
+            assert_eq!((0..=heard.len()).find_map(|end| answer_at_the_end(&heard[..end], question)), Some(&heard[..]));
         }
     }
 }
