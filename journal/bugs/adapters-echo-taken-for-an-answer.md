@@ -14,5 +14,5 @@ passed over too. The line remembers that when the port is opened again.
 
 **Cost.** None.
 
-**Not done.** A line on which nothing is ever read cannot learn this. Its outputs cannot be read back, so they never confirm an override. Timing was
+**Not done.** A line on which nothing is ever read could not learn this, until [a later fix](an-echo-stands-in-for-a-dead-write-only-device.md). Its outputs cannot be read back, so they never confirm an override. Timing was
 rejected as a sign, since USB adapters gather bytes.

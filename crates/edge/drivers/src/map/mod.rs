@@ -359,9 +359,12 @@ impl MappedDevice {
 }
 
 impl Equipment for MappedDevice {
-    /// There is nothing to learn. What was written is remembered, so that a lost link cannot repeat a command.
-    async fn open(&mut self, _: &mut Turn<'_>) -> Result<()> {
-        Ok(())
+    /// What was written is remembered, so that a lost link cannot repeat a command.
+    async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        let Some(point) = self.map.output.values().next().filter(|_| self.map.readable().next().is_none()) else {
+            return Ok(());
+        };
+        turn.listen_for_an_echo(point.table, point.address, point.length()).await
     }
 
     async fn identify(&mut self, turn: &mut Turn<'_>, _: bool) -> Result<String> {

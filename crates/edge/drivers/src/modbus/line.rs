@@ -60,6 +60,8 @@ fn request_to_read(table: Table, address: u16, count: u16) -> Request<'static> {
 pub struct Line {
     link: Medium,
     echoes: Echoes,
+    /// Whether a read has gone since its port was last missing. Only that shows whether it echoes.
+    has_carried_a_read: Cell<bool>,
     connection: Cell<Option<Connection>>,
     /// When the last was opened that may lead to other equipment than the one before. One that replaces a sound one by then does not.
     connected: Cell<Duration>,
@@ -87,6 +89,7 @@ impl Line {
         Line {
             link,
             echoes: Echoes::default(),
+            has_carried_a_read: Cell::new(false),
             connection,
             connected: Cell::default(),
             sound_until: Cell::default(),
@@ -288,12 +291,22 @@ impl Turn<'_> {
             let link = &self.line.link;
             let opened = timeout(self.seat.unit.timeout, link.open(&self.line.echoes, self.seat.unit.timeout)).await;
             let opened = opened.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
+            let opened = opened.inspect_err(|_| self.line.has_carried_a_read.set(false));
             self.connection = Some(opened.with_context(|| format!("cannot open {link}"))?);
             if matches!(link, Medium::Tcp(_)) && now() >= self.line.sound_until.take() {
                 self.line.connected.set(now());
             }
         }
         Ok(())
+    }
+
+    /// For a unit that is never read. An adapter's echo of a write would pass for its answer, and that of any read gives it away.
+    pub async fn listen_for_an_echo(&mut self, table: Table, address: u16, count: u16) -> Result<()> {
+        if matches!(self.line.link, Medium::Serial { .. }) && !self.line.has_carried_a_read.get() {
+            // Many such devices refuse a read, or ignore it.
+            self.ask(table, address, count).await.ok();
+        }
+        self.connect().await
     }
 
     /// For a request that can be sent only once.
@@ -605,6 +618,7 @@ impl Turn<'_> {
         let on_the_wire = link.time_for(17 + 2 * words as u32);
         let (asked, shape) = (now(), Shape::of(&request));
         self.with_answers(|it| it.note_question(shape, asked));
+        self.line.has_carried_a_read.set(self.line.has_carried_a_read.get() || !shape.is_write);
         let answer = match self.await_answer(connection.context.call(request), on_the_wire).await {
             Ok(Ok(Ok(response))) => accept(response).map(Ok).ok_or(NoAnswer::Misfit),
             Ok(Ok(Err(exception))) => Ok(Err(exception)),
