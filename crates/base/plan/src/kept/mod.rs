@@ -31,6 +31,8 @@ pub enum Memo {
     GivenUnder,
     /// The fail-safe that it is owed, since its device has left the grid. Its stamp has the revision of its last plan.
     Owed,
+    /// Beside that: an override, a schedule or a state may have held it tighter.
+    MayBeBounded,
 }
 
 impl Memo {
@@ -39,6 +41,7 @@ impl Memo {
         match self {
             Memo::GivenUnder => "given under",
             Memo::Owed => "is owed",
+            Memo::MayBeBounded => "may be bounded",
         }
     }
 
@@ -47,7 +50,7 @@ impl Memo {
     }
 
     pub fn of(self, row: &SavedState) -> Option<Number> {
-        row.columns.first().filter(|(name, _)| **name == *self.column()).map(|&(_, value)| value)
+        row.columns.iter().find(|(name, _)| **name == *self.column()).map(|&(_, value)| value)
     }
 }
 

@@ -22,6 +22,8 @@ mod trial;
 mod unclaimed;
 mod undoing;
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -369,7 +371,7 @@ impl Job {
                         .0
                         .extend(plan.unclaimed(programs, &grid).0.into_iter().filter(|_| content.dropped.is_empty()));
                     product.successions = successions(self.content.programs.checked(), programs);
-                    product.debts = moving::debts(edits, &self.sealed);
+                    product.debts = self.debts(edits);
                     product.warned = warnings.0.iter().map(|warning| warning.title.clone()).collect();
                     product.warnings = self.news(warnings, &content);
                 } else {
@@ -400,6 +402,13 @@ impl Job {
             }
         }
         Ok(product)
+    }
+
+    fn debts(&self, edits: &[Edit]) -> Vec<SavedState> {
+        let programs = self.content.programs.checked().iter();
+        let bounded = LazyCell::new(|| BTreeSet::from_iter(programs.flat_map(Program::outputs_with_own_bounds)));
+        let is_overridden = self.has_a_stop || !self.overrides.is_empty();
+        moving::debts(edits, &self.sealed, |output| is_overridden || bounded.contains(output))
     }
 
     /// Whether these are saved even if the inspector could not run what they leave. If that is so already,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, GatewayChange, Gateways};
+use poletop_language::{Diagnostics, GatewayChange, Gateways, Number};
 use poletop_plan::kept::{Memo, SavedState, Stamp};
 use poletop_plan::{DeviceName, Memory, NodeId, Output, OutputKind, Revision};
 
@@ -29,7 +29,7 @@ pub(super) fn note_moves(before: &Content, deploy: Edit, revision: Revision) -> 
 
 /// The fail-safe of each leased output of the devices that these edits remove, by the plan before them. A holder that has lost its disk
 /// has no other way to learn of those.
-pub(super) fn debts(edits: &[Edit], before: &Sealed) -> Vec<SavedState> {
+pub(super) fn debts(edits: &[Edit], before: &Sealed, may_be_bounded: impl Fn(&str) -> bool) -> Vec<SavedState> {
     let removed = edits.iter().filter_map(|it| if let Edit::Removing { taken, .. } = it { Some(taken) } else { None });
     let (devices, holders): (BTreeSet<_>, BTreeSet<_>) =
         removed.flatten().map(|(device, gateway)| (device, NodeId::of(gateway))).unzip();
@@ -45,11 +45,12 @@ pub(super) fn debts(edits: &[Edit], before: &Sealed) -> Vec<SavedState> {
             }
         }
     }
-    let row = |((device, name), (revision, failsafe))| SavedState {
-        device,
-        name,
-        columns: Memo::Owed.columns(failsafe),
-        stamp: Stamp::unset(revision),
+    let row = |((device, name), (revision, failsafe)): ((_, Arc<str>), _)| {
+        let mut columns = Memo::Owed.columns(failsafe);
+        if may_be_bounded(&name) {
+            columns.extend(Memo::MayBeBounded.columns(Number::ONE));
+        }
+        SavedState { device, name, columns, stamp: Stamp::unset(revision) }
     };
     debts.into_iter().map(row).collect()
 }

@@ -53,7 +53,10 @@ impl Outputs {
             self.find_or_add(&Output { device, name, kind: OutputKind::leased(failsafe), awaits_reports: false }, now);
         let port = &mut self.ports[port];
         if port.last().is_none() {
-            port.writer.owed = port.writer.owed.filter(|own| own.0 >= revision).or(Some((revision, failsafe)));
+            let own = port.writer.owed.filter(|own| own.0 >= revision);
+            port.writer.owed = own.or(Some((revision, failsafe)));
+            // No plan will come to say what the bound was.
+            port.scheduled.lacks_its_rows |= own.is_none() && Memo::MayBeBounded.of(row).is_some();
             port.bequest = None;
         }
     }

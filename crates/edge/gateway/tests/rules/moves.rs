@@ -2,7 +2,7 @@
 
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_number::Number;
-use poletop_plan::kept::{SavedState, Series, Stamp, Writer};
+use poletop_plan::kept::{Memo, SavedState, Series, Stamp, Writer};
 use poletop_plan::permit::{Holding, Terms, number_at};
 use poletop_plan::{Command, DeviceName, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::message::Message;
@@ -97,6 +97,24 @@ fn a_removed_device_is_still_owed_its_failsafe_after_a_restart_until_the_driver_
         rig.restart(rig.disk.clone());
         rig.wait(ms(5_000));
         assert_eq!(rig.written(), Vec::from_iter(is_owed.then_some((1.5, Lapse))));
+    }
+}
+
+#[test]
+fn an_empty_disk_pays_what_the_keepers_say_is_owed_and_raises_no_limit_that_may_have_been_bounded() {
+    for may_be_bounded in [false, true] {
+        let mut rig = limited();
+        control(&mut rig);
+        let mut columns = Memo::Owed.columns(Number::from_f64(1.5));
+        columns.extend(Memo::MayBeBounded.columns(Number::ONE).into_iter().filter(|_| may_be_bounded));
+        let debt = SavedState { device: device(), name: "limit".into(), columns, stamp: Stamp::unset(Revision(1)) };
+        rig.hosts.iter_mut().for_each(|host| host.plan = Plan::new(2, []));
+        (rig.keepers.revision, rig.keepers.states) = (2, vec![debt]);
+        rig.keepers.terms = Terms { devices: Vec::new(), held: vec![device()], holding: Holding::Removed(0, vec![0]) };
+        rig.restart(Default::default());
+        summon(&mut rig);
+        rig.wait(ms(5_000));
+        assert_eq!((rig.written(), rig.must_not_raise), (vec![(1.5, Lapse)], may_be_bounded));
     }
 }
 
