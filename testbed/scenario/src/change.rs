@@ -1,8 +1,8 @@
 //! Turns a scenario's request into the change that is sent to the keepers, in a real run and in the simulator alike.
 
 use poletop_keeper::{Change, ProgramText};
-use poletop_language::Number;
 use poletop_language::leave::{ALL_OTHERS, UNWRITTEN};
+use poletop_language::{LIMIT, Number};
 
 use crate::{Override, Overriding, Request};
 
@@ -42,7 +42,7 @@ impl Request {
             Request::Overriding(Overriding::Override(it)) if it.is_a_stop() => Change::Stop { reason: id.into() },
             Request::Overriding(Overriding::Override(Override { name, output, allowed, on, for_s })) => {
                 let (at_least, at_most) = (allowed.at_least.map(Number::short), allowed.at_most.map(Number::short));
-                let shelve = Vec::from_iter(at_least.iter().map(|_| "*".to_owned()));
+                let shelve = Vec::from_iter((at_least.is_some() || output != LIMIT).then(|| "*".to_owned()));
                 Change::Override { name, output, at_most, at_least, on, for_s, reason: id.into(), shelve }
             }
             Request::Overriding(Overriding::Lift { name }) => Change::lift(name, false),

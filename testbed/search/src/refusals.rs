@@ -4,7 +4,7 @@
 //! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
 //! hold an output which a deploy declares `hold`. Where programs come and go, a request may also be about one that is not there.
 
-use poletop_language::{Model, Program, Role, Stop};
+use poletop_language::{LIMIT, Model, Program, Relation, Role, Stop};
 use poletop_record::{Answer, Operation, Record, Replay, Saved};
 use poletop_reference::Reference;
 use poletop_scenario::{Happening, Overriding, Request, Scenario};
@@ -60,7 +60,8 @@ fn is_invalid_with_its_facts(saved: &Saved) -> bool {
 fn escapes_a_stop(saved: &Saved, record: &Record, refused: &Operation) -> bool {
     let relations = |saved: &Saved| saved.checked().into_iter().flat_map(|it| it.relations);
     let mut overrides = record.run.overrides.iter().filter(|it| it.operation.sent <= refused.answered);
-    let stopped = record.revisions.values().flat_map(relations).filter(|it| matches!(it.stop, Stop::At(_)));
+    let is_stopped = |it: &Relation| matches!(it.stop, Stop::At(_)) || it.name == LIMIT && it.role == Role::Plain;
+    let stopped = record.revisions.values().flat_map(relations).filter(is_stopped);
     let stopped = Vec::from_iter(stopped.map(|it| it.name));
     overrides.any(|it| matches!(&it.asked, Overriding::Override(terms) if terms.is_a_stop()))
         && relations(saved).any(|it| it.role == Role::Hold && stopped.contains(&it.name))

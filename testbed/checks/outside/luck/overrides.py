@@ -370,8 +370,10 @@ def sunspec(poletop: str, has_leader: bool) -> Findings:
     yard.network.heal()
     sleep(10)
     yield "no fault lifts it", not lifted(since), lifted(since)
-    for what, program, flags in (("declares the output `hold`", reads + rule + "output limit(inverter; kw: number) at inverter hold.", ""),
-                                 ("leaves it at 5", reads, "--leave limit=5"), ("leaves it unwritten", reads, "--leave limit=unwritten")):
+    write("held.rules", TABLES + reads + rule + "output limit(inverter; kw: number) at inverter hold.")
+    done = yard.run("deploy held.rules --yes")
+    yield "a program that declares the output `hold` is refused", done.returncode == 1 and "a stop holds" in done.stdout + done.stderr, done.stderr
+    for what, program, flags in (("leaves it at 5", reads, "--leave limit=5"), ("leaves it unwritten", reads, "--leave limit=unwritten")):
         since = now()
         yard.deploy(TABLES + program, f"--yes {flags}")
         sleep(6)
@@ -395,7 +397,7 @@ def sunspec(poletop: str, has_leader: bool) -> Findings:
     yield "a lift does", until(lambda: all(it.percent() == 80 for it in inverters.values()), 3), {name: it.percent() for name, it in inverters.items()}
     sleep(2)
     yard.kill(*those(*fates))
-    yield "and brings back the reversion timer", until(lambda: all(it.percent() in (60, 100) for it in inverters.values()), 4), {name: it.percent() for name, it in inverters.items()}
+    yield "and brings back the reversion timer, where that has a value", until(lambda: all(it.percent() == (80 if name.endswith("103") else 60) for name, it in inverters.items()), 4), {name: it.percent() for name, it in inverters.items()}
 
 
 CASES: dict[str, Case] = {
