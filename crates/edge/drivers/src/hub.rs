@@ -89,7 +89,6 @@ pub struct Hub {
 impl Hub {
     pub fn new(mut ledger: Ledger, roster: Roster) -> Hub {
         ledger.roster = Rc::new(roster);
-        ledger.presume_bequests();
         let (ledger, lines) = (Rc::new(ledger), Rc::<Lines>::default());
         let removals = Rc::new(Removals::new(ledger.roster.clone(), ledger.clone(), lines.clone()));
         let server = Rc::new(Server::new(ledger.clone()));

@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 
 use crate::config::{Entry, Unit};
 use crate::identity::{Accepted, Stranger};
-use crate::interface::{OutputName, parse_device};
+use crate::interface::OutputName;
 
 const FILE: &str = "equipment.toml";
 const FORMAT: u32 = 1;
@@ -208,14 +208,6 @@ impl Roster {
             self.is_behind.set(self.path.is_some());
             self.lease_changed.notify_one();
         }
-    }
-
-    pub fn bequeathed(&self) -> Vec<OutputName> {
-        let name = |key: &String| {
-            let (device, output) = key.rsplit_once(' ')?;
-            Some((parse_device(device).ok()?, output.into()))
-        };
-        self.bequests.borrow().keys().filter_map(name).collect()
     }
 
     pub fn was_left_another(&self, (device, output): &OutputName, held: f64) -> bool {

@@ -1,10 +1,7 @@
 //! A start leaves a long lease to its device's own timer, but the device may have restarted too. So the roster has about the value that
 //! each was left with, and a device that shows another counts as having no timer until it has been written.
 
-use std::collections::BTreeMap;
-
 use poletop_number::Number;
-use poletop_plan::write::OwnTimer;
 
 use super::Ledger;
 use crate::interface::OutputName;
@@ -14,15 +11,6 @@ use crate::{Event, now};
 const SLACK: f64 = 0.1;
 
 impl Ledger {
-    /// Call it at the start. A slow device's first poll may not be over when the gateway must decide whether to leave it its lease.
-    pub fn presume_bequests(&self) {
-        let mut timed = BTreeMap::<_, Vec<_>>::new();
-        self.roster.bequeathed().into_iter().for_each(|(device, output)| timed.entry(device).or_default().push(output));
-        for (device, outputs) in timed.into_iter().filter(|(device, _)| self.roster.has_device(device)) {
-            self.note_own_timer(&device, Some(OwnTimer { outputs: Some(outputs.into()), ..OwnTimer::default() }));
-        }
-    }
-
     /// The newest write has arrived.
     pub(super) fn note_lease(&self, name @ (device, _): &OutputName) {
         let Some(timer) = self.own_timers.borrow().get(device).cloned() else { return };
