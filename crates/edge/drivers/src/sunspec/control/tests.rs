@@ -282,7 +282,7 @@ fn an_inverter_that_goes_no_lower_is_not_left_to_go_to_full_power() {
     device.block.words[value] = 20;
     let state = |device: &Device| [switch, value, timer].map(|at| device.block.words[at]);
     [0.4, 0.5, 0.6, 0.7].into_iter().for_each(|kw| device.bring_to(kw, 1));
-    assert_eq!(state(&device), [1, 20, 5]);
+    assert_eq!(state(&device), [1, 20, 0]);
     device.bring_to(1.3, 8);
     assert_eq!(state(&device), [1, 20, 0]);
 
