@@ -460,7 +460,9 @@ impl Caller {
 
     /// Whether it is waiting for an answer that cannot be dated for it, being from before their session began.
     pub fn needs_younger_readings(&self, answer: &Frame, post: &impl Post) -> bool {
-        self.has_chosen_us(post.now()) && Dated::ages(answer, self.schedule.lease, self.node, post).is_none()
+        // One that is waiting keeps asking. Each request stirs the whole scope, so none is made for one that may have died.
+        let is_waiting = self.has_chosen_us(post.now()) && post.now() - self.heard < PATIENCE;
+        is_waiting && Dated::ages(answer, self.schedule.lease, self.node, post).is_none()
     }
 
     /// Whether the answer has moved, and the child would not miss it, since it is waiting for no echo.
