@@ -35,6 +35,7 @@ pub struct Clearance {
     /// Since the last that was met.
     repeats: u32,
     asked: BTreeSet<NodeId>,
+    site: Option<SiteId>,
     /// Of the manifest in force.
     has: Summary,
     /// The latest question that has had a reply for its site, with the leader's manifest.
@@ -43,8 +44,8 @@ pub struct Clearance {
     met: u64,
     /// The first reply that it has yet to meet. It is kept beside later ones, or a stream of changes could keep the gateway out.
     unmet: Option<(u64, SiteId, Summary)>,
-    /// The latest question whose reply said when other gateways' rows had settled, with that time.
-    rows_settled: Option<(u64, Instant)>,
+    /// For its own site, and for the whole grid: the latest question whose reply said when other gateways' rows had settled, with that time.
+    rows_settled: [Option<(u64, Instant)>; 2],
     /// The latest of those times that anything has waited for an answer from.
     pub awaited: Option<Instant>,
     /// When it last heard [`CatchingUp::Wait`], and any word at all.
@@ -82,7 +83,8 @@ pub struct Return {
 pub struct OthersRows {
     /// Since when this gateway has had its own.
     since: Option<Instant>,
-    settled: Option<Instant>,
+    /// As [`Clearance::rows_settled`].
+    settled: [Option<Instant>; 2],
 }
 
 impl Return {
@@ -111,23 +113,24 @@ impl Clearance {
         self.met >= question
     }
 
-    /// The same for the other gateways' rows in an answer that is as of the time that it is `dated`.
+    /// The same for the other gateways' rows in an answer that is as of the time that it is `dated`. Only its own site counts, unless it has far rows.
     pub fn has_their_rows(
         &mut self,
         (question, wait): (u64, &mut OthersRows),
-        dated: Instant,
+        (dated, has_far_rows): (Instant, bool),
         (host, until): (NodeId, Instant),
         now: Instant,
     ) -> bool {
-        let settled = self.rows_settled.filter(|&(latest, _)| question <= latest);
-        wait.settled = wait.settled.or(settled.map(|(_, at)| at));
+        let known = self.rows_settled[usize::from(has_far_rows)].filter(|&(latest, _)| question <= latest);
+        let settled = &mut wait.settled[usize::from(has_far_rows)];
+        *settled = settled.or(known.map(|(_, at)| at));
         let since = *wait.since.get_or_insert(now);
-        if wait.settled.is_none() {
+        if settled.is_none() {
             self.go_on_asking(host, until);
         }
-        self.awaited = self.awaited.max(wait.settled);
+        self.awaited = self.awaited.max(*settled);
         // Else a stream of saves could keep it waiting for ever.
-        wait.settled.is_some_and(|at| at <= dated) || since + ISLAND <= now
+        settled.is_some_and(|at| at <= dated) || since + ISLAND <= now
     }
 
     fn go_on_asking(&mut self, host: NodeId, until: Instant) {
@@ -160,7 +163,12 @@ impl Clearance {
             && (is_an_island
                 || self.has_met(wait.question, host, until)
                     && (!needs_their_rows
-                        || self.has_their_rows((wait.question, &mut wait.others), grant.answered, (host, until), now)));
+                        || self.has_their_rows(
+                            (wait.question, &mut wait.others),
+                            (grant.answered, grant.shares_far_rows),
+                            (host, until),
+                            now,
+                        )));
         wait.is_cleared |= has_ended;
         has_ended
     }
@@ -180,8 +188,13 @@ impl Clearance {
         self.heard = Some(now);
         match talk {
             CatchingUp::Wait => self.put_off = Some(now),
-            CatchingUp::Reply(question, saved, rows) if self.met < question && self.questions.was_asked(question) => {
-                self.rows_settled = self.rows_settled.max(rows.settled(now).map(|at| (question, at)));
+            CatchingUp::Reply(question, saved, rows, of_sites)
+                if self.met < question && self.questions.was_asked(question) =>
+            {
+                let of_its_site = of_sites.iter().find(|(site, _)| own.is_some_and(|own| own.site == *site));
+                for (known, rows) in self.rows_settled.iter_mut().zip([of_its_site.map_or(rows, |it| it.1), rows]) {
+                    *known = rows.settled(now).map(|at| (question, at)).max(*known);
+                }
                 self.is_spent |= rows == Rows::Spreading;
                 let Some((saved, own)) = saved.zip(own.filter(|own| !own.duties.is_empty())) else {
                     return self.meet(question);
@@ -209,6 +222,9 @@ impl Clearance {
 
     /// What was said of another site says nothing of this one.
     pub fn note_site(&mut self, own: SiteId) {
+        if self.site.replace(own) != Some(own) {
+            self.rows_settled[0] = self.rows_settled[1];
+        }
         if self.unmet.take_if(|&mut (_, site, _)| site != own).is_some() {
             self.question();
         }

@@ -16,6 +16,8 @@ pub struct Grant<'a> {
     pub is_marked: bool,
     /// Whether it could depend on another gateway's schedule.
     pub shares_rows: bool,
+    /// Whether any of those may be of another site.
+    pub shares_far_rows: bool,
     /// See [`Dates::as_of`](poletop_protocol::Dates::as_of).
     pub as_of: Instant,
     /// The same, with the host's answer on which a local output's lease also rests. That may be older.

@@ -37,7 +37,8 @@ impl Lifted {
     /// Notes what is known of other gateways' rows, and has `host` asked if that is not enough.
     pub fn follow_others(&mut self, outputs: &mut Outputs, host: NodeId, now: Instant) -> bool {
         let sharing = self.bounded(outputs).filter(|port| port.shares_rows && now < port.basis.expires);
-        let Some(dated) = sharing.map(|port| port.basis.answered).min() else { return true };
+        let each = sharing.map(|port| (port.basis.answered, port.shares_far_rows));
+        let Some(dated) = each.reduce(|one, other| (one.0.min(other.0), one.1 || other.1)) else { return true };
         let (question, wait) = self.others.get_or_insert_with(|| (outputs.clearance.question(), OthersRows::default()));
         outputs.clearance.has_their_rows((*question, wait), dated, (host, now + PATIENCE), now)
     }

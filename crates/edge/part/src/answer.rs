@@ -47,6 +47,7 @@ pub struct Basis {
     left_for: Revision,
     rewired_after: Revision,
     shares_rows: bool,
+    shares_far_rows: bool,
     strayed_without: u32,
     watched: Option<Instant>,
     restarted: Option<Instant>,
@@ -175,6 +176,8 @@ impl Computation {
         let strayed_without =
             views.iter().map(|it| it.strayed_without()).fold(above.map_or(0, |it| it.strays.unreached), u32::max);
         let shares_rows = views.iter().any(|it| it.shares_rows()) || above.is_some_and(|it| it.shares_rows);
+        let has_far_rows = |it: &Frame| if rules.are_a_gateways() { it.shares_far_rows } else { it.shares_rows };
+        let shares_far_rows = views.iter().any(|it| it.shares_rows_of_sites(rules)) || above.is_some_and(has_far_rows);
         let grounds = self.circuit.grounds(view_of, above, true);
         Basis {
             id,
@@ -185,6 +188,7 @@ impl Computation {
             left_for,
             rewired_after,
             shares_rows,
+            shares_far_rows,
             strayed_without,
             watched,
             restarted,
@@ -242,6 +246,7 @@ impl Computation {
             left_for: basis.left_for,
             rewired_after: basis.rewired_after,
             shares_rows: basis.shares_rows,
+            shares_far_rows: basis.shares_far_rows,
             slow: basis.grounds.of_cells(basis.dates, cells),
             news: basis.news,
             moves: basis.moves,

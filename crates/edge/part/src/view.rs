@@ -160,6 +160,11 @@ impl View {
         self.frames.iter().flatten().any(|heard| heard.frame.shares_rows)
     }
 
+    pub(crate) fn shares_rows_of_sites(&self, rules: &Rules) -> bool {
+        let of_sites = self.frames.iter().zip(&rules.below).filter(|(_, below)| below.kind == Kind::Site);
+        of_sites.flat_map(|(heard, _)| heard).any(|heard| heard.frame.shares_rows)
+    }
+
     /// The greatest [`Strays::unreached`](poletop_protocol::Strays::unreached) of its frames.
     pub(crate) fn strayed_without(&self) -> u32 {
         self.frames.iter().flatten().map(|heard| heard.frame.strays.unreached).max().unwrap_or(0)

@@ -46,6 +46,8 @@ pub struct Frame {
     pub rewired_after: Revision,
     /// Whether it rests on rows of a schedule that some gateway sends up for others.
     pub shares_rows: bool,
+    /// In an answer: whether any such gateway may be of another site than its maker's.
+    pub shares_far_rows: bool,
     /// Its fields that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
     /// Its fields that could depend on a timer which shows its end though its atom has dipped since.
@@ -113,6 +115,7 @@ impl Frame {
             left_for: Revision(0),
             rewired_after: Revision(0),
             shares_rows: false,
+            shares_far_rows: false,
             partial: Places::default(),
             premature: Places::default(),
             strays: Strays::default(),

@@ -3,7 +3,7 @@
 //! A controller therefore replies only on the leader's word, which names the site's manifest. The asker then waits until it has all
 //! of that. [`poletop_protocol::directives::catching_up`] has the messages.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::directive::FromTheField;
@@ -46,8 +46,8 @@ pub struct Returning {
     unanswered: usize,
     /// The latest question that has had a reply, from upstream or from the keeper on this board.
     reply: (u64, Vouched),
-    /// The latest whose reply said when the rows of those had [settled](Rows), with that time.
-    rows_settled: Option<(u64, Instant)>,
+    /// For a site, or for the whole grid: the latest whose reply said when its rows had [settled](Rows), with that time.
+    rows_settled: BTreeMap<Option<SiteId>, (u64, Instant)>,
     /// The latest that this board's keeper has replied to as the leader, and whether it had a plan.
     led: (u64, bool),
     /// When it last heard [`CatchingUp::Wait`], and [`CatchingUp::NoLeader`].
@@ -91,11 +91,16 @@ impl Returning {
                 let is_news = self.leaderless.replace(out.now).is_none_or(|at| out.now - at >= SILENCE);
                 self.askers.values_mut().for_each(|asker| asker.needs_word |= is_news && asker.is_below);
             }
-            CatchingUp::Reply(question, saved, rows) if is_upstream && self.questions.was_asked(question) => {
+            CatchingUp::Reply(question, saved, rows, of_sites) if is_upstream && self.questions.was_asked(question) => {
                 if saved.iter().flatten().any(|(site, it)| stock.lacks(*site, it.version.revision)) {
                     stock.poll(from.id, out);
                 }
-                self.take_a_reply(question, saved, rows.settled(out.now));
+                let each = of_sites.into_iter().map(|(site, rows)| (Some(site), rows)).chain([(None, rows)]);
+                self.take_a_reply(
+                    question,
+                    saved,
+                    each.filter_map(|(site, rows)| Some((site, rows.settled(out.now)?))),
+                );
             }
             _ => {}
         }
@@ -108,11 +113,26 @@ impl Returning {
             return;
         };
         self.led = self.led.max((question, has_a_plan));
-        self.take_a_reply(question, has_a_plan.then(|| saved_for(out.me, kept)), Some(Instant::LONG_AGO));
+        self.take_a_reply(
+            question,
+            has_a_plan.then(|| saved_for(out.me, kept)),
+            [(None, Instant::LONG_AGO)].into_iter(),
+        );
     }
 
-    fn take_a_reply(&mut self, question: u64, saved: Vouched, settled: Option<Instant>) {
-        self.rows_settled = self.rows_settled.max(settled.map(|at| (question, at)));
+    fn take_a_reply(
+        &mut self,
+        question: u64,
+        saved: Vouched,
+        settled: impl Iterator<Item = (Option<SiteId>, Instant)>,
+    ) {
+        let named = BTreeSet::from_iter(saved.iter().flatten().map(|&(site, _)| site));
+        let is_named = |site: SiteId| named.contains(&site);
+        self.rows_settled.retain(|site, _| site.is_none_or(is_named));
+        for (site, at) in settled.filter(|(site, _)| site.is_none_or(is_named)) {
+            let known = self.rows_settled.entry(site).or_insert((question, at));
+            *known = (question, at).max(*known);
+        }
         if question > self.reply.0 {
             (self.reply, self.unanswered) = ((question, saved), 0);
         }
@@ -120,7 +140,7 @@ impl Returning {
 
     /// The question of its own that the leader has just replied to in full, if there is one.
     fn vouched(&self, now: Instant) -> Option<u64> {
-        let (question, _) = self.rows_settled?;
+        let &(question, _) = self.rows_settled.get(&None)?;
         self.asked.get(&question).is_some_and(|&at| now - at < VOUCHED_FOR).then_some(question)
     }
 
@@ -153,7 +173,7 @@ impl Returning {
             if due > 0 {
                 (asker.settled, asker.needs_word) = (asker.open[due - 1], false);
                 asker.open.drain(..due);
-                let saved = match asker.is_below {
+                let saved: Vouched = match asker.is_below {
                     true => self.reply.1.as_ref().map(|saved| {
                         saved
                             .iter()
@@ -164,9 +184,17 @@ impl Returning {
                     false => self.led.1.then(|| saved_for(id, kept)),
                 };
                 let (theirs, ours) = asker.settled;
-                let above = self.rows_settled.filter(|&(question, _)| ours <= question && !courier.owes(id));
-                let settled = above.map_or(Instant::NEVER, |(_, at)| at.max(courier.rows_settled(stock, out.me)));
-                out.links.send(id, CatchingUp::Reply(theirs, saved, Rows::settled_at(settled, out.now)).into());
+                let rows_of = |site: Option<SiteId>| {
+                    let above = [site, None].into_iter().filter_map(|it| self.rows_settled.get(&it));
+                    let above =
+                        above.filter(|&&(question, _)| ours <= question && !courier.owes(id)).map(|it| it.1).min();
+                    let settled = above.map_or(Instant::NEVER, |at| at.max(courier.rows_settled(site, stock, out.me)));
+                    Rows::settled_at(settled, out.now)
+                };
+                let rows = rows_of(None);
+                let sites = saved.iter().flatten().filter(|_| rows == Rows::Spreading);
+                let of_sites = sites.map(|&(site, _)| (site, rows_of(Some(site)))).filter(|it| it.1 != rows).collect();
+                out.links.send(id, CatchingUp::Reply(theirs, saved, rows, of_sites).into());
             } else if std::mem::take(&mut asker.needs_word) && (is_put_off || is_leaderless || !asker.is_below) {
                 out.links.send(id, if is_put_off { CatchingUp::Wait } else { CatchingUp::NoLeader }.into());
             }

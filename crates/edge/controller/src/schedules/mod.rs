@@ -10,6 +10,7 @@ mod named;
 mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Included, Unbounded};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
@@ -264,14 +265,17 @@ impl Courier {
         self.behind.contains_key(&peer) || self.handing.is_offering(peer)
     }
 
-    /// From when no frame rests on rows that these bundles replace. Each gateway then has its booklet, or its hosts drop its notes.
+    /// From when no frame of this site, or else of any, rests on rows that these bundles replace. Each gateway then has its booklet, or its
+    /// hosts drop its notes.
     ///
     /// Only a site's depots and the leader's board are soon told which gateways have theirs.
-    pub fn rows_settled(&self, stock: &Stock, me: NodeId) -> Instant {
+    pub fn rows_settled(&self, site: Option<SiteId>, stock: &Stock, me: NodeId) -> Instant {
+        let sites = site.map_or((Unbounded, Unbounded), |site| (Included(site), Included(site)));
+        let held = || self.held.range(sites).map(|(_, held)| held);
         let is_told = |it: &&Held| it.is_published && stock.is_pushing() || it.sealed.bundle.depots.contains(&me);
-        let each =
-            self.held.values().filter(is_told).map(|it| if it.is_taken_by_all() { it.moved } else { it.moved + DEAF });
-        let is_busy = self.handing.is_busy() || !self.queued.is_empty();
+        let each = held().filter(is_told).map(|it| if it.is_taken_by_all() { it.moved } else { it.moved + DEAF });
+        let is_handing = self.handing.is_busy() && held().any(|it| it.sealed.bundle.hosts.contains(&me));
+        let is_busy = is_handing || self.queued.range(sites).next().is_some();
         if is_busy { Instant::NEVER } else { each.max().unwrap_or(Instant::LONG_AGO) }
     }
 

@@ -140,7 +140,7 @@ fn a_gateway_that_returns_within_a_second_of_the_leaders_word_needs_no_other() {
     let mut is_told_at_once = |board: &mut Victim| {
         asked += 1;
         let told = board.say(gateway, CatchingUp::Question(asked).into());
-        told.iter().any(|it| matches!(it, Message::Directives(DirectiveTalk::CatchingUp(CatchingUp::Reply(number, _, Rows::Settled))) if *number == asked))
+        told.iter().any(|it| matches!(it, Message::Directives(DirectiveTalk::CatchingUp(CatchingUp::Reply(number, _, Rows::Settled, _))) if *number == asked))
     };
     assert!(!is_told_at_once(&mut board));
     board.wait(PATIENCE / 4);

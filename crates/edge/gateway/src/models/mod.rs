@@ -69,6 +69,7 @@ fn offer(
         missing: 0,
         is_marked: false,
         shares_rows: false,
+        shares_far_rows: false,
         as_of: oldest,
         answered: oldest,
         taken: oldest,

@@ -91,6 +91,7 @@ pub struct Port {
     returning: Returning,
     /// As in the last [`Grant`] that it took.
     pub shares_rows: bool,
+    pub shares_far_rows: bool,
     /// No answer under a lower revision is taken.
     pub floor: Revision,
     /// The revision and the fail-safe of the plan whose deadline has just come, which need not be the newest.
@@ -327,6 +328,7 @@ impl Port {
             has_had_an_answer: false,
             returning: Returning::new(basis.expires),
             shares_rows: false,
+            shares_far_rows: false,
             floor: Revision(0),
             moved_to: None,
             waiting_since: None,

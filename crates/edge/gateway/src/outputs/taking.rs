@@ -132,6 +132,7 @@ impl Port {
         self.writer.lapse_if_due(out);
         self.returning.note_taken(standing, grant, out.now);
         (self.has_had_an_answer, self.shares_rows, self.floor) = (true, grant.shares_rows, grant.revision);
+        self.shares_far_rows = grant.shares_far_rows;
         let lacked = if offer.is_partial { grant.missing } else { 0 };
         let missing_when_whole = if offer.is_whole { lacked } else { self.basis.missing_when_whole };
         self.basis = Basis {

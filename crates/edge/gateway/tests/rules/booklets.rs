@@ -231,7 +231,7 @@ fn rows_that_no_manifest_names_are_followed_only_if_the_leader_has_none_that_doe
     use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
     fn reply<const NUMBER: u64>(question: u64) -> Option<CatchingUp> {
         let summary = Summary { version: Version { revision: Revision(1), number: NUMBER }, parts: 0 };
-        Some(CatchingUp::Reply(question, Some(vec![(id(HOSTS[0]).home_site(), summary)]), Rows::Settled))
+        Some(CatchingUp::Reply(question, Some(vec![(id(HOSTS[0]).home_site(), summary)]), Rows::Settled, Vec::new()))
     }
     for (reply, is_lost) in [(reply::<1> as fn(_) -> _, true), (reply::<2>, false), (|_| None, false)] {
         let mut rig = Rig::new(scheduled(1));

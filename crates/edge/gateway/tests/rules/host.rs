@@ -377,7 +377,7 @@ impl Host {
             record: record::Kept::default(),
             keeps_a_record: true,
             record_bytes: Vec::new(),
-            reply_to_a_question: |number| Some(CatchingUp::Reply(number, None, Rows::Settled)),
+            reply_to_a_question: |number| Some(CatchingUp::Reply(number, None, Rows::Settled, Vec::new())),
             is_strained: false,
             is_assigned: true,
             lacked: None,

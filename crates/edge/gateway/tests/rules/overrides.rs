@@ -779,7 +779,7 @@ fn long_lapsed(reply: fn(u64) -> Option<CatchingUp>) -> Rig {
 
 fn vouch(question: u64, version: Version) -> Option<CatchingUp> {
     let site = (id(HOSTS[0]).home_site(), Summary { version, parts: 7 });
-    Some(CatchingUp::Reply(question, Some(vec![site]), Rows::Settled))
+    Some(CatchingUp::Reply(question, Some(vec![site]), Rows::Settled, Vec::new()))
 }
 
 fn revision_2_is_saved(question: u64) -> Option<CatchingUp> {
@@ -842,7 +842,7 @@ fn an_output_that_has_lacked_a_reading_catches_up_first_and_one_that_had_no_cand
         rig.hosts_reply(|_| Some(CatchingUp::Wait));
         rig.answer_for_two_seconds(command);
         assert_eq!(rig.after_answers_for(3), value);
-        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled)));
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled, Vec::new())));
         assert_eq!(rig.after_answers_for(2), 5.0);
     }
 }
@@ -866,7 +866,7 @@ fn a_hold_command_that_ends_and_comes_again_during_that_wait_is_sent_after_it() 
     rig.hosts_reply(|_| Some(CatchingUp::Wait));
     [Command::Failsafe, Command::Hold, set(1.0)].into_iter().for_each(|it| rig.answer_for_two_seconds(it));
     assert_eq!(rig.written(), [(1.0, Rule)]);
-    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled)));
+    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled, Vec::new())));
     rig.answer_for_two_seconds(set(1.0));
     assert_eq!(rig.written(), [(1.0, Rule)]);
 }
@@ -880,7 +880,7 @@ fn an_island_gives_no_hold_command_after_a_lapse_however_long_it_has_no_leader()
     rig.hosts_reply(|_| Some(CatchingUp::NoLeader));
     (0..30).for_each(|_| rig.answer_for_two_seconds(set(1.0)));
     assert_eq!(rig.written(), []);
-    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled)));
+    rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Settled, Vec::new())));
     rig.answer_for_two_seconds(set(1.0));
     assert_eq!(rig.written(), [(1.0, Rule)]);
 }
@@ -897,6 +897,25 @@ fn an_output_that_is_shown_to_be_behind_waits_for_as_long_as_it_is() {
 }
 
 #[test]
+fn a_return_and_a_lift_wait_for_other_sites_rows_only_if_the_answer_rests_on_such() {
+    for (is_a_lift, shares_far_rows) in [(false, false), (false, true), (true, false), (true, true)] {
+        let after_an_answer = |rig: &mut Rig| {
+            rig.answer(0, Answer { shares_rows: true, shares_far_rows, ..[set(5.0)].into() });
+            rig.wait(ms(400));
+            rig.equipment()[0]
+        };
+        let mut rig = if is_a_lift { stopped() } else { long_lapsed(|_| None) };
+        rig.hosts_reply(|question| {
+            Some(CatchingUp::Reply(question, None, Rows::Spreading, vec![(id(HOSTS[0]).home_site(), Rows::Settled)]))
+        });
+        after_an_answer(&mut rig);
+        rig.lift(1);
+        let last = (0..10).fold(0.0, |_, _| after_an_answer(&mut rig));
+        assert_eq!(last < 5.0, shares_far_rows);
+    }
+}
+
+#[test]
 fn a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_such() {
     for (is_a_lift, shares_rows) in [(false, false), (false, true), (true, false), (true, true)] {
         let after_an_answer = |rig: &mut Rig| {
@@ -905,11 +924,11 @@ fn a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_
             rig.equipment()[0]
         };
         let mut rig = if is_a_lift { stopped() } else { long_lapsed(|_| None) };
-        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Spreading)));
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::Spreading, Vec::new())));
         after_an_answer(&mut rig);
         rig.lift(1);
         assert!((0..20).all(|_| (after_an_answer(&mut rig) < 5.0) == shares_rows));
-        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::SettledFor(0))));
+        rig.hosts_reply(|question| Some(CatchingUp::Reply(question, None, Rows::SettledFor(0), Vec::new())));
         assert_eq!(after_an_answer(&mut rig) < 5.0, shares_rows, "that answer was made before they settled");
         assert_eq!(after_an_answer(&mut rig), 5.0);
     }
@@ -917,7 +936,7 @@ fn a_return_and_a_lift_wait_for_other_gateways_rows_only_if_the_answer_rests_on_
 
 #[test]
 fn the_reply_to_an_earlier_question_clears_nothing() {
-    let mut rig = long_lapsed(|_| Some(CatchingUp::Reply(1, None, Rows::Settled)));
+    let mut rig = long_lapsed(|_| Some(CatchingUp::Reply(1, None, Rows::Settled, Vec::new())));
     assert_eq!(rig.after_answers_for(1), 5.0);
     rig.wait(2 * LEASE);
     assert_eq!(rig.after_answers_for(5), 1.5);

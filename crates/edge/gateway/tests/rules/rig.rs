@@ -54,6 +54,7 @@ pub struct Answer {
     /// Whether each could depend on a timer that shows its end though its atom has dipped since.
     pub is_premature: bool,
     pub shares_rows: bool,
+    pub shares_far_rows: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
     /// By default each host has only one, and all give it the same number.
@@ -347,6 +348,7 @@ impl Rig {
                 is_partial,
                 is_premature,
                 shares_rows,
+                shares_far_rows,
                 news,
                 route,
                 passed,
@@ -389,6 +391,7 @@ impl Rig {
             left_for: Default::default(),
             rewired_after: Default::default(),
             shares_rows,
+            shares_far_rows,
             unreached,
             descent_ms: 0,
             stirs: Default::default(),

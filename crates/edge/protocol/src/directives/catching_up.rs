@@ -30,8 +30,9 @@ pub enum CatchingUp {
     Wait,
     /// A depot has been reached, and has no word of the leader's yet.
     NoLeader,
-    /// Those manifests cover all that was saved before that question.
-    Reply(u64, Vouched, Rows),
+    /// Those manifests cover all that was saved before that question. While the grid's rows are spreading, the list has each of those
+    /// sites whose own have settled.
+    Reply(u64, Vouched, Rows, Vec<(SiteId, Rows)>),
 }
 
 /// Whether frames may rest on other gateways' rows that those saves have replaced.

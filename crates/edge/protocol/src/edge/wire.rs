@@ -174,6 +174,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, bytes: &mut Bytes) {
     writer.option(frame.shares.as_ref());
     writer.option(Some(&frame.wanted).filter(|wanted| wanted[..] != usually_wanted(frame.edition)[..]));
     writer.field(&frame.others);
+    writer.flag(frame.shares_far_rows);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -213,6 +214,7 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
     frame.shares = reader.option()?;
     frame.wanted = reader.option()?.unwrap_or_else(|| usually_wanted(frame.edition));
     let others: Vec<Vec<u8>> = reader.field()?;
+    frame.shares_far_rows = reader.flag();
     (others.len() <= room && frame.wanted.len() <= MOST_PLANS).then_some(())?;
     frame.others = others.iter().map(|bytes| read_frame(bytes, 0)).collect::<Option<_>>()?;
     frame.rows = Rows::read(reader.bytes)?;
@@ -377,6 +379,7 @@ mod tests {
             left_for: poletop_plan::Revision(14),
             rewired_after: poletop_plan::Revision(19),
             shares_rows: true,
+            shares_far_rows: true,
             partial: only(1),
             premature: only(3),
             strays: crate::Strays::new(23, only(2)),
