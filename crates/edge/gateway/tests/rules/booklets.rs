@@ -59,6 +59,20 @@ impl Rig {
 }
 
 #[test]
+fn a_request_for_a_booklet_is_repeated_until_that_comes() {
+    let (mut rig, sealed) = (limited(), bundle("keeper", 1, 20, booklet(&[("i", 2.0)])));
+    let is_asked_again = |rig: &mut Rig| {
+        rig.hosts[0].wants_a_booklet = false;
+        rig.wait(TICK * 2);
+        rig.hosts[0].wants_a_booklet
+    };
+    rig.say(0, Message::Schedules(ScheduleTalk::Offer(sealed.edition)));
+    assert!(is_asked_again(&mut rig));
+    rig.send_rows(&sealed);
+    assert!(!is_asked_again(&mut rig));
+}
+
+#[test]
 fn a_device_that_comes_after_a_restore_gets_the_keepers_rows_and_the_others_keep_the_lost_save() {
     let mut rig = limited();
     rig.hand("keeper", 1, 20, &[("i", 2.0), ("leaving", 2.0)]);

@@ -608,3 +608,12 @@ fn a_copy_of_an_answer_that_was_refused_does_not_dispute_that_a_site_has_been_gi
     };
     assert_eq!([1_400, 1_150].map(is_disputed_by), [false, true]);
 }
+
+#[test]
+fn a_round_trip_that_no_reply_corrects_does_not_space_its_tries() {
+    let mut rig = Rig::new();
+    (rig.hosts, rig.wire.hop) = ([Host::Dead; 4], Duration::from_millis(1_700));
+    rig.run(SECOND * 6);
+    let tries = rig.run(SECOND * 5);
+    assert!(tries.iter().all(|&count| (8..=11).contains(&count)), "{tries:?}");
+}
