@@ -25,7 +25,9 @@ My first version lost a change that came while such a retry was succeeding, unti
 
 The lease is no shorter for a subscriber. A control ends by itself, so a lost notification can only send a device to its default early.
 
-## They are not saved
+## They were not saved
+
+They are now, [on the server's own disk](sep2-unknown-is-never-free.md). What follows still holds for a new machine.
 
 Keeping them would have put four facts for each home in the keepers. The standard has a client check its list, and a restarted server shows an empty one.
 

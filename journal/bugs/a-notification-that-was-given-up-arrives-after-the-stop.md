@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `Courier::run` (`crates/control/sep2/src/notifier.rs`) drops a connection after `PATIENCE`, and the kernel goes on sending what it holds. The Modbus driver sets a linger of 0 and a user timeout against this. `note_delivery` (`subscriptions.rs`) then takes the later notification to be what the client has.
 
-**Open.**
+**Fix.** A notifier's socket has a linger of 0, so closing it drops what the kernel holds, in a crash too. It costs nothing. Bytes that have already left can still be late, as with any driver.
 
 **Test.** The story `a_notification_that_was_given_up_arrives_after_the_stop`, in `testbed/checks/bugs/tests/equipment`.

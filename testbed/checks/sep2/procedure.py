@@ -123,8 +123,7 @@ class Operator:
         now, stagger = int(time.time()), asked.get("randomizeStart_seconds")
         next_free = max(now, self.scheduled_until.get(home, 0)) + 60
         start = now + asked["start_offset_seconds"] if "start_offset_seconds" in asked else next_free
-        # The last device to start has finished by the row's end.
-        self.scheduled_until[home] = start + (stagger or 0) + asked.get("duration_seconds", 60)
+        self.scheduled_until[home] = start + asked.get("duration_seconds", 60)
         self.describe(home, stagger_s=stagger)
         row = {"home": home, "from": start, "until": self.scheduled_until[home], **values}
         write_csv(self.cluster.root / "rows.csv", [row])

@@ -47,7 +47,7 @@ impl Fleet {
             Request::Get(path, page) => {
                 let mut writer = Writer::default();
                 self.write_resource(&mut writer, client, path, page, now)?;
-                self.note_poll(path, now);
+                self.note_poll(client, path, now);
                 let resource = writer.finish();
                 self.client(client).spent.0 += (resource.len() / BYTES_PER_REQUEST) as u64;
                 Ok(Outcome::Done(Reply::Resource(resource)))
@@ -73,6 +73,7 @@ impl Fleet {
     }
 
     fn change(&mut self, client: Lfdi, device: Lfdi, change: Change) -> Parsed<Outcome> {
+        let store = self.store.clone();
         let served = self.owned(client, device)?;
         let at = |part| Some(Path::Of(device, part));
         let with_readings = |reply, readings: Vec<Reading>| match readings.is_empty() {
@@ -90,17 +91,23 @@ impl Fleet {
                 served.log.retain(|other| other.id != logged.id);
                 served.log.truncate(MOST_LOGGED - 1);
                 served.log.insert(served.log.partition_point(|other| other.created > logged.created), logged);
+                served.keep_the_forms(&store);
                 Outcome::Reported(reply, device, Report::Form(kind, fields))
             }
             Change::Form(Form { kind, fields, children }) => {
-                served.forms.insert(kind, children);
+                if served.forms.get(&kind) != Some(&children) {
+                    served.forms.insert(kind, children);
+                    served.keep_the_forms(&store);
+                }
                 Outcome::Reported(Reply::Changed(None), device, Report::Form(kind, fields))
             }
             Change::Response { subject, status, at } => {
                 let id = Mrid::content_of(subject, device);
                 let id = id.ok_or_else(|| Refusal::Invalid("the subject is no control of this device".into()))?;
                 // A control may be forgotten, or an earlier server's. The client is right to respond, but it tells nothing.
-                match status.and_then(|status| Some((served.controls.respond(id, status)?, status))) {
+                let heard = status.and_then(|status| served.controls.respond(id, status));
+                served.keep_the_controls(&store);
+                match heard {
                     Some((values, status)) => {
                         Outcome::Reported(Reply::Created(None), device, Report::Response { values, status, at })
                     }
@@ -119,6 +126,7 @@ impl Fleet {
             Change::DeleteMirror(mrid) => {
                 served.mirror(mrid)?;
                 self.remove_mirror(device, mrid);
+                self.devices[&device].keep_the_mirrors(&store);
                 Outcome::Done(Reply::Changed(None))
             }
         })

@@ -10,8 +10,10 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use crate::identity::digest;
-use crate::{Output, Period, Refused, Setpoint, Terms, Time, Values};
+use crate::{Lfdi, Output, Period, Refused, Setpoint, Terms, Time, Values};
 
 /// A day in steps of five minutes.
 pub const MOST_PERIODS: usize = 288;
@@ -23,39 +25,56 @@ const MOST_PAST: usize = 4;
 const MOST_STAGGER_S: u16 = 3600;
 /// For so long after its first page, a list stays as it is for the later ones.
 const PAGING_S: i64 = 5;
-/// On either side of the present, since a duration has 32 bits.
-const LONGEST_S: i64 = i32::MAX as i64;
+/// The statuses of a response.
+const RECEIVED: u8 = 1;
+const STARTED: u8 = 2;
+const COMPLETED_CANCELLED_OR_SUPERSEDED: [u8; 3] = [3, 6, 7];
 
 #[derive(Debug, Default)]
 pub(crate) struct Controls {
+    device: Lfdi,
     setpoints: BTreeMap<Output, Setpoint>,
     schedule: Vec<Period>,
-    /// What the leases last called for. A scheduled period may cut into it.
-    granted: Option<Period>,
-    /// In the standard's order: by start, and then the newest first.
-    listed: Vec<Control>,
+    pub(crate) told: Told,
+    /// Whether that has changed since it was last kept.
+    pub(crate) is_unkept: bool,
     past: Vec<Control>,
-    /// Clients order controls by the second of their creation, so no two that overlap may share one.
-    last_created: Time,
     /// When the list was last brought up to date.
     updated: Option<Time>,
     /// When the device last asked for them.
     pub(crate) polled: Option<Time>,
-    /// Its setpoints are not all known yet, and what it has from an earlier server is better than a part of them.
-    pub(crate) is_withheld: bool,
+    /// Its setpoints are not all known, and what it has been told is better than a part of them.
+    is_withheld: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// All that a client may be acting on. It outlasts a restart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Told {
+    /// The last fail-safe of each output that the device has ever had. `None` until one or all are known.
+    default: Option<Values>,
+    /// What the leases last called for, with only the outputs that have one.
+    granted: Vec<Period>,
+    /// In the standard's order: by start, and then the newest first.
+    listed: Vec<Control>,
+    /// Clients order controls by the second of their creation, so no two that overlap may share one.
+    last_created: Time,
+    /// Whether this client has read any of it.
+    is_read: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Control {
     pub(crate) id: u64,
     pub(crate) created: Time,
     pub(crate) period: Period,
     pub(crate) ramp_cs: Option<u16>,
+    /// It is looser than the default, so its end must not wait. A client may post an outcome before it acts, however long that takes.
+    pub(crate) asks_only_for_a_receipt: bool,
     withdrawn: Option<(Status, Time)>,
 }
 
 /// With the standard's numbers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Status {
     Scheduled = 0,
     Active = 1,
@@ -92,8 +111,50 @@ fn overlap(one: &Period, other: &Period) -> bool {
 }
 
 impl Controls {
-    pub(crate) fn withheld() -> Controls {
-        Controls { is_withheld: true, ..Controls::default() }
+    pub(crate) fn withheld(device: Lfdi, told: Told) -> Controls {
+        Controls { device, told, is_withheld: true, ..Controls::default() }
+    }
+
+    /// The device has become another row's, whose setpoints have yet to come.
+    pub(crate) fn withhold(&mut self) {
+        *self = Controls { polled: self.polled, ..Controls::withheld(self.device, std::mem::take(&mut self.told)) };
+    }
+
+    pub(crate) fn publish(&mut self) {
+        self.is_unkept |= self.told.default.is_none();
+        self.told.default.get_or_insert_default();
+        self.is_withheld = false;
+    }
+
+    pub(crate) fn is_withheld(&self) -> bool {
+        self.is_withheld
+    }
+
+    /// Whether there is not even an earlier default to repeat.
+    pub(crate) fn is_unknown(&self) -> bool {
+        self.is_withheld && self.told.default.is_none()
+    }
+
+    pub(crate) fn is_read(&self) -> bool {
+        self.told.is_read
+    }
+
+    pub(crate) fn note_that_it_is_read(&mut self) {
+        self.is_unkept |= !std::mem::replace(&mut self.told.is_read, true);
+    }
+
+    /// Gives what is left to a client that loses the device: the default, and controls that its next poll cancels.
+    pub(crate) fn part_with_its_client(&mut self) -> Controls {
+        let next = Told { default: self.told.default.clone(), last_created: self.told.last_created, ..Told::default() };
+        (self.polled, self.is_unkept) = (None, true);
+        let told = std::mem::replace(&mut self.told, next);
+        Controls { is_withheld: told.default.is_none(), ..Controls::withheld(self.device, told) }
+    }
+
+    /// A client that gets the device back still has what it was told.
+    pub(crate) fn take_over(&mut self, former: Controls) {
+        let (default, last_created) = (self.told.default.take(), self.told.last_created.max(former.told.last_created));
+        self.told = Told { default: default.or(former.told.default), last_created, granted: Vec::new(), ..former.told };
     }
 
     pub(crate) fn write(&mut self, output: Output, setpoint: Setpoint) -> Result<(), Refused> {
@@ -102,7 +163,17 @@ impl Controls {
             return Err(Refused::Outdated(held.version));
         }
         *held = setpoint;
+        self.set_failsafe(output, setpoint.failsafe);
         Ok(())
+    }
+
+    /// For a client that has been shut out, which has no setpoints to wait for.
+    pub(crate) fn publish_if_known(&mut self) {
+        self.is_withheld = self.told.default.is_none();
+    }
+
+    pub(crate) fn set_failsafe(&mut self, output: Output, value: u32) {
+        self.is_unkept |= self.told.default.get_or_insert_default().insert(output, value) != Some(value);
     }
 
     pub(crate) fn set_schedule(&mut self, periods: Vec<Period>) -> Result<(), Refused> {
@@ -124,15 +195,15 @@ impl Controls {
 
     /// The values of the default control.
     pub(crate) fn failsafes(&self) -> Values {
-        self.setpoints.iter().map(|(output, setpoint)| (*output, setpoint.failsafe)).collect()
+        self.told.default.clone().unwrap_or_default()
     }
 
     pub(crate) fn listed(&self) -> &[Control] {
-        &self.listed
+        &self.told.listed
     }
 
     pub(crate) fn may_decide(&self, now: Time) -> bool {
-        now > self.last_created
+        now > self.told.last_created
     }
 
     /// Whether a page after the first belongs to a reading that has begun. A change under it would hide or repeat controls.
@@ -145,29 +216,44 @@ impl Controls {
         self.updated = Some(now);
         self.schedule.retain(|period| now < period.end);
         self.unlist(|control| control.period.end <= now);
-        if !self.may_decide(now) {
+        if self.is_withheld || !self.may_decide(now) {
             return;
         }
-        self.granted = self.leased(now, terms);
-        let mut missing = BTreeMap::from_iter(self.timeline(now).into_iter().map(|period| (period.start, period)));
+        let (default, first) = (self.failsafes(), self.told.listed.first().map_or(now, |it| it.period.start));
+        let granted = timeline::leases(&self.setpoints, &self.told.granted, (first, now), terms);
+        let periods = match granted.is_empty() {
+            true => timeline::unleased(&self.schedule, (first, now)),
+            false => timeline::leased(self.device, &granted, &self.schedule, &default, now),
+        };
+        self.told.granted = granted;
+        let mut missing = BTreeMap::from_iter(periods.into_iter().map(|period| (period.start, period)));
 
-        for control in self.listed.iter_mut().filter(|control| control.stands()) {
+        for control in self.told.listed.iter_mut().filter(|control| control.stands()) {
             let start = control.period.start;
             if missing.get(&start) == Some(&control.period) && control.ramp_cs == terms.ramp_cs {
                 missing.remove(&start);
             } else {
-                control.withdrawn = Some((Status::Superseded, now));
+                (control.withdrawn, self.is_unkept) = (Some((Status::Superseded, now)), true);
             }
         }
         for period in missing.into_values() {
             let ramp_cs = terms.ramp_cs;
             let id = digest(&(now, period.start, period.end, period.stagger_s, &period.values, ramp_cs));
-            self.listed.push(Control { id, created: now, period, ramp_cs, withdrawn: None });
-            self.last_created = now;
+            let asks_only_for_a_receipt = period.values.iter().any(|(output, it)| Some(it) > default.get(output));
+            self.told.listed.push(Control {
+                id,
+                created: now,
+                period,
+                ramp_cs,
+                asks_only_for_a_receipt,
+                withdrawn: None,
+            });
+            (self.told.last_created, self.is_unkept) = (now, true);
         }
         self.cancel_the_unreplaced(now);
-        self.listed.sort_by_key(|control| (control.period.start, -control.created));
-        let mut excess = self.listed.iter().filter(|control| !control.stands()).count().saturating_sub(MOST_WITHDRAWN);
+        self.told.listed.sort_by_key(|control| (control.period.start, -control.created));
+        let mut excess =
+            self.listed().iter().filter(|control| !control.stands()).count().saturating_sub(MOST_WITHDRAWN);
         self.unlist(|control| {
             let goes = excess > 0 && !control.stands();
             excess -= usize::from(goes);
@@ -175,97 +261,26 @@ impl Controls {
         });
     }
 
-    /// Notes the client's response, and gives the control's values if it is still remembered.
-    pub(crate) fn respond(&mut self, id: u64, status: u8) -> Option<Values> {
-        const COMPLETED_CANCELLED_OR_SUPERSEDED: [u8; 3] = [3, 6, 7];
-        let values = self.listed.iter().chain(&self.past).find(|control| control.id == id)?.period.values.clone();
-        if COMPLETED_CANCELLED_OR_SUPERSEDED.contains(&status) {
-            self.unlist(|control| control.id == id && !control.stands());
-        }
-        Some(values)
-    }
-
-    /// The leases have the last word on a period that has begun. But the gateway cannot say ahead that they will follow one that has not, so
-    /// they give way to it wherever it is tighter. Whatever of a period outlasts them is published too, in case this is the last poll.
-    fn timeline(&self, now: Time) -> Vec<Period> {
-        let Some(leased) = &self.granted else { return self.unleased(now) };
-        let tightened = |period: &Period| {
-            let tightest = |(output, &value): (&Output, &u32)| {
-                let scheduled = period.values.get(output).filter(|it| **it < self.setpoints[output].failsafe);
-                (*output, scheduled.map_or(value, |it| value.min(*it)))
-            };
-            Values::from_iter(leased.values.iter().map(tightest))
+    /// Notes the client's response. If the control is still remembered, it gives its values and what the status means.
+    pub(crate) fn respond(&mut self, id: u64, status: u8) -> Option<(Values, u8)> {
+        let control = self.listed().iter().chain(&self.past).find(|control| control.id == id)?.clone();
+        let had_begun = status == RECEIVED && control.period.start <= control.created;
+        // A client that has a running control has dropped those that it supersedes, whether or not it is asked to say so.
+        let is_dropped = |it: &Control| match it.withdrawn {
+            Some((Status::Superseded, _)) if had_begun && it.asks_only_for_a_receipt => it.created < control.created,
+            withdrawn => withdrawn.is_some() && it.id == id && COMPLETED_CANCELLED_OR_SUPERSEDED.contains(&status),
         };
-        let cuts =
-            |period: &&Period| (now + 1..leased.end).contains(&period.start) && tightened(period) != leased.values;
-        let cut = self.schedule.iter().find(cuts).map_or(leased.end, |period| period.start);
-        let mut all = vec![Period { end: cut, ..leased.clone() }];
-        for period in &self.schedule {
-            if (cut..leased.end).contains(&period.start) {
-                let end = period.end.min(leased.end);
-                let stagger_s = i64::from(period.stagger_s).min((end - period.start) / 2) as u16;
-                all.push(Period { start: period.start, end, stagger_s, values: tightened(period) });
-            }
-            if leased.end <= period.start {
-                all.push(period.clone());
-            } else if leased.end < period.end {
-                all.push(Period { start: leased.end, stagger_s: 0, ..period.clone() });
-            }
-        }
-        all
-    }
-
-    /// The schedule alone. A period that has begun is moved ahead of whatever has been withdrawn, and then has no start to spread.
-    fn unleased(&self, now: Time) -> Vec<Period> {
-        let mut all = self.schedule.clone();
-        if let Some(begun) = all.first_mut().filter(|period| period.start <= now) {
-            let start = self.earliest_start(begun.start).max(begun.end - i64::from(u32::MAX));
-            if start < begun.start {
-                (begun.start, begun.stagger_s) = (start, 0);
-            }
-        }
-        all
-    }
-
-    /// Of this and all that are listed. A new control with that start is first on the list.
-    fn earliest_start(&self, own: Time) -> Time {
-        self.listed.iter().map(|control| control.period.start).fold(own, Time::min)
-    }
-
-    /// The period that the leases call for: the last, if it will do.
-    fn leased(&mut self, now: Time, terms: &Terms) -> Option<Period> {
-        let (poll, error) = (i64::from(terms.poll_s), i64::from(terms.clock_error_s));
-        // A control that ends by then may end before the next poll, if that is late and the client's clock is fast.
-        let reach = now + poll + poll / 2 + error;
-        // A slow clock holds a control for longer.
-        let end_of = |setpoint: &Setpoint| setpoint.lease.map(|lease| lease.expires.saturating_sub(error));
-
-        // A lease that is running out would end the control for all, so it is given up early if any other is not.
-        let needed = if self.setpoints.values().any(|setpoint| end_of(setpoint) > Some(reach)) { reach } else { now };
-        for setpoint in self.setpoints.values_mut().filter(|setpoint| end_of(setpoint) <= Some(needed)) {
-            setpoint.lease = None;
-        }
-        let end = self.setpoints.values().filter_map(end_of).min()?.min(now + LONGEST_S);
-        let value_of = |setpoint: &Setpoint| setpoint.lease.map_or(setpoint.failsafe, |lease| lease.value);
-        let values: Values = self.setpoints.iter().map(|(output, setpoint)| (*output, value_of(setpoint))).collect();
-
-        let will_do = |held: &&Period| {
-            let is_running_out = held.end <= reach && held.end < end;
-            // So that one missed poll leaves no gap, if the lease allows. The gain keeps a poll's several reads from each making one.
-            let is_worth_renewing = held.end <= reach + poll && held.end + poll / 2 < end;
-            held.values == values && held.end <= end && !is_running_out && !is_worth_renewing
-        };
-        // It has begun by a slow clock too.
-        let start = self.earliest_start(now - error).max(now - LONGEST_S);
-        Some(self.granted.as_ref().filter(will_do).cloned().unwrap_or(Period { start, end, stagger_s: 0, values }))
+        self.is_unkept |= self.listed().iter().any(is_dropped);
+        self.unlist(is_dropped);
+        Some((control.period.values, if had_begun && control.asks_only_for_a_receipt { STARTED } else { status }))
     }
 
     /// Some clients ignore the mark, and find out for themselves what is superseded. So a control bears it only while a
     /// running control is sure to overlap it, and has all its outputs.
     fn cancel_the_unreplaced(&mut self, now: Time) {
-        let running = self.listed.iter().find(|control| control.stands() && control.period.start <= now);
+        let running = self.listed().iter().find(|control| control.stands() && control.period.start <= now);
         let running = running.map(|control| (control.created, control.period.clone()));
-        for control in &mut self.listed {
+        for control in &mut self.told.listed {
             let is_replaced = running.as_ref().is_some_and(|(created, period)| {
                 let has_its_outputs = control.period.values.keys().all(|output| period.values.contains_key(output));
                 let surely_overlaps =
@@ -273,16 +288,17 @@ impl Controls {
                 control.created < *created && has_its_outputs && surely_overlaps
             });
             if matches!(control.withdrawn, Some((Status::Superseded, _))) && !is_replaced {
-                control.withdrawn = Some((Status::Cancelled, now));
+                (control.withdrawn, self.is_unkept) = (Some((Status::Cancelled, now)), true);
             }
         }
     }
 
     fn unlist(&mut self, mut goes: impl FnMut(&Control) -> bool) {
-        self.past.extend(self.listed.extract_if(.., |control| goes(control)));
+        self.past.extend(self.told.listed.extract_if(.., |control| goes(control)));
         self.past.drain(..self.past.len().saturating_sub(MOST_PAST));
     }
 }
 
 #[cfg(test)]
 mod tests;
+mod timeline;

@@ -4,21 +4,25 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use imbl::Vector;
+use serde::{Deserialize, Serialize};
 
-use crate::controls::Controls;
+use crate::controls::{Controls, Told};
 use crate::mirror::{self, Meter, Point, Posted};
 use crate::request::Refusal;
 use crate::subscriptions::Subscriber;
 use crate::xml::{Fragment, Hex, Parsed};
-use crate::{Device, FormKind, Lfdi, Output, Period, Reading, Refused, Role, Setpoint, Settings, Time};
+use crate::{Device, FormKind, Lfdi, Output, Period, Reading, Refused, Role, Setpoint, Settings, Store, Time};
 
 /// For each device. The one that was posted to longest ago makes room, since some clients choose new mRIDs at each start.
-const MOST_MIRRORS: usize = 8;
+const MOST_MIRRORS: usize = 64;
+/// A client is kept waiting for controls that are withheld at most once in this long.
+const WAITS_APART_S: Time = 60;
 
 /// All of the server's state, with no I/O and no clock.
 ///
 /// A client takes an empty list to mean that its controls are cancelled, and an empty default control to mean no limit. So
 /// [expect](Fleet::expect) a device first, or write its setpoints before letting go of the lock under which it was put.
+/// One that cannot find a device forgets its default, so a device that it has read stays on its list for as long as it is admitted.
 #[derive(Debug, Default)]
 pub struct Fleet {
     pub(crate) settings: Settings,
@@ -27,8 +31,9 @@ pub struct Fleet {
     pub(crate) subscribers: HashMap<Lfdi, Subscriber>,
     /// Of the devices that are expected, and have not registered.
     pub(crate) unregistered: HashMap<Lfdi, Controls>,
-    /// The point that each meter's mRID belongs to. The standard makes them unique across all clients.
-    meters: HashMap<u128, (Lfdi, Hex)>,
+    /// By device, for each client that has been shut out of it. Such a client gets only its default.
+    pub(crate) former: HashMap<Lfdi, Vec<Served>>,
+    pub(crate) store: Store,
 }
 
 #[derive(Debug)]
@@ -39,6 +44,8 @@ pub(crate) struct Client {
     pub(crate) mirrors: Vector<(Reverse<Hex>, Lfdi)>,
     /// The requests that it has made lately, and the second of the last.
     pub(crate) spent: (u64, Time),
+    /// When it last began to wait for controls that were withheld.
+    waited: Time,
 }
 
 #[derive(Debug)]
@@ -51,7 +58,7 @@ pub(crate) struct Served {
     pub(crate) mirrors: Vec<(Point, Vec<Meter>)>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Logged {
     pub(crate) id: u64,
     pub(crate) created: Time,
@@ -59,6 +66,10 @@ pub(crate) struct Logged {
 }
 
 impl Served {
+    fn new(device: Device, controls: Controls) -> Served {
+        Served { device, controls, forms: BTreeMap::new(), log: VecDeque::new(), mirrors: Vec::new() }
+    }
+
     pub(crate) fn mirror(&self, mrid: Hex) -> Parsed<&(Point, Vec<Meter>)> {
         self.mirrors.iter().find(|(point, _)| point.mrid == mrid).ok_or(Refusal::NotFound)
     }
@@ -86,9 +97,10 @@ impl Fleet {
 
     /// Lets the certificate with this LFDI connect. No other can, whoever signed it.
     pub fn admit(&mut self, client: Lfdi, role: Role) -> Result<(), Refused> {
-        let new = Client { role, devices: Vector::new(), mirrors: Vector::new(), spent: (0, 0) };
+        let new = Client { role, devices: Vector::new(), mirrors: Vector::new(), spent: (0, 0), waited: 0 };
         let held = self.clients.entry(client).or_insert(new);
-        if role == Role::Direct && held.devices.iter().any(|(_, device)| *device != client) {
+        let is_its_own = |device| self.devices.get(device).is_some_and(|it| it.device.owner == client);
+        if role == Role::Direct && held.devices.iter().any(|(_, device)| *device != client && is_its_own(device)) {
             return Err(Refused::NoAggregator(client));
         }
         held.role = role;
@@ -98,47 +110,70 @@ impl Fleet {
     /// Removes a client, and the devices that are still its own. Its open connections get nothing more.
     pub fn expel(&mut self, client: Lfdi) {
         for (_, device) in self.clients.get(&client).map(|client| client.devices.clone()).unwrap_or_default() {
-            self.remove(device);
+            if self.owned(client, device).is_ok() {
+                self.remove(device);
+            }
+            self.take_former(client, device);
         }
         self.clients.remove(&client);
         self.end_subscriptions_of(client);
     }
 
-    /// Adds a device or changes one. It keeps its setpoints and controls, but with a new owner it loses what the old one posted.
+    pub fn expel_all_but(&mut self, stays: impl Fn(&Lfdi) -> bool) {
+        Vec::from_iter(self.clients.keys().copied().filter(|it| !stays(it))).into_iter().for_each(|it| self.expel(it));
+    }
+
+    /// Adds a device or changes one. It keeps its setpoints, but with a new owner it loses what the old one posted.
     pub fn put(&mut self, device: Device) -> Result<(), Refused> {
         self.check(&device)?;
-        let (lfdi, owner) = (device.lfdi, device.owner);
-        let entry = (Reverse(device.registered), lfdi);
-        if let Ok(served) = self.owned(owner, lfdi) {
-            let old = std::mem::replace(&mut served.device, device);
-            remove_sorted(&mut self.client(owner).devices, &(Reverse(old.registered), lfdi));
-        } else {
-            let controls = self.take(lfdi).map(|served| served.controls);
-            let controls = controls.or_else(|| self.unregistered.remove(&lfdi)).unwrap_or_default();
-            let served = Served { device, controls, forms: BTreeMap::new(), log: VecDeque::new(), mirrors: Vec::new() };
-            self.devices.insert(lfdi, served);
+        let (lfdi, owner, store) = (device.lfdi, device.owner, self.store.clone());
+        match self.owned(owner, lfdi) {
+            Ok(served) if served.device == device => return Ok(()),
+            Ok(served) => {
+                let entry = (Reverse(device.registered), lfdi);
+                let old = std::mem::replace(&mut served.device, device);
+                remove_sorted(&mut self.client(owner).devices, &(Reverse(old.registered), lfdi));
+                self.client(owner).devices.insert_ord(entry);
+            }
+            Err(_) => {
+                let mut controls = self.take(lfdi).or_else(|| self.unregistered.remove(&lfdi)).unwrap_or_default();
+                if let Some(former) = self.take_former(owner, lfdi) {
+                    controls.take_over(former);
+                }
+                self.list(Served::new(device, controls), false);
+            }
         }
-        self.client(owner).devices.insert_ord(entry);
+        self.devices.get_mut(&lfdi).expect("it has been listed").keep_the_device(&store, false);
         self.stir(lfdi, true);
         Ok(())
     }
 
-    /// A control that the device has read runs to its end.
+    /// If its client has read its controls, they are cancelled and it keeps the default.
     pub fn remove(&mut self, device: Lfdi) {
         self.take(device);
         self.unregistered.remove(&device);
     }
 
-    /// From now on the device can be written, though no client sees it until it is put. One that was put is hidden again, and keeps its
-    /// setpoints. The controls of a new one are withheld until [`Fleet::publish`].
-    pub fn expect(&mut self, device: Lfdi) {
-        let known = self.take(device).map(|served| served.controls);
-        self.unregistered.entry(device).or_insert_with(|| known.unwrap_or_else(Controls::withheld));
+    pub fn remove_all_but(&mut self, stays: impl Fn(&Lfdi) -> bool) {
+        let all = self.devices.keys().chain(self.unregistered.keys());
+        Vec::from_iter(all.copied().filter(|it| !stays(it))).into_iter().for_each(|it| self.remove(it));
     }
 
-    /// All of its setpoints have been written, so the device may read its controls.
+    /// From now on the device can be written, though no client sees it until it is put. One that was put is removed, and keeps its
+    /// setpoints. The controls of a new one are withheld until [`Fleet::publish`].
+    pub fn expect(&mut self, device: Lfdi) {
+        let known = self.take(device);
+        self.unregistered.entry(device).or_insert_with(|| known.unwrap_or(Controls::withheld(device, Told::default())));
+    }
+
+    /// Forgets its setpoints. Until [`Fleet::publish`], its client is told what it was last told.
+    pub fn withhold(&mut self, device: Lfdi) -> Result<(), Refused> {
+        self.change_controls(device, Controls::withhold)
+    }
+
+    /// All of its setpoints have been written, so its controls follow them.
     pub fn publish(&mut self, device: Lfdi) -> Result<(), Refused> {
-        self.controls(device).map(|controls| controls.is_withheld = false)
+        self.change_controls(device, Controls::publish)
     }
 
     /// When a device that has been put last read its controls.
@@ -146,11 +181,19 @@ impl Fleet {
         self.devices.get(&device).map(|served| served.controls.polled).ok_or(Refused::NoDevice(device))
     }
 
-    /// In order to change them.
-    fn controls(&mut self, device: Lfdi) -> Result<&mut Controls, Refused> {
+    /// The device as it was put, if its client has ever read its controls or its default.
+    pub fn served(&self, device: Lfdi) -> Option<&Device> {
+        self.devices.get(&device).filter(|served| served.controls.is_read()).map(|served| &served.device)
+    }
+
+    fn change_controls<T>(&mut self, device: Lfdi, change: impl FnOnce(&mut Controls) -> T) -> Result<T, Refused> {
         self.stir(device, false);
-        let registered = self.devices.get_mut(&device).map(|served| &mut served.controls);
-        registered.or_else(|| self.unregistered.get_mut(&device)).ok_or(Refused::NoDevice(device))
+        let Some(served) = self.devices.get_mut(&device) else {
+            return self.unregistered.get_mut(&device).map(change).ok_or(Refused::NoDevice(device));
+        };
+        let outcome = change(&mut served.controls);
+        served.keep_the_controls(&self.store);
+        Ok(outcome)
     }
 
     pub fn device(&self, device: Lfdi) -> Option<&Device> {
@@ -159,12 +202,18 @@ impl Fleet {
 
     /// Sets, renews or withdraws an output's value. The device learns of it at its next poll.
     pub fn write(&mut self, device: Lfdi, output: Output, setpoint: Setpoint) -> Result<(), Refused> {
-        self.controls(device)?.write(output, setpoint)
+        self.change_controls(device, |controls| controls.write(output, setpoint))??;
+        // Its equipment may still be with an earlier client, which a stop must reach too.
+        for former in self.former.get_mut(&device).into_iter().flatten() {
+            former.controls.set_failsafe(output, setpoint.failsafe);
+            former.keep_the_controls(&self.store);
+        }
+        Ok(())
     }
 
     /// Replaces the device's schedule. A period that is unchanged keeps its control.
     pub fn schedule(&mut self, device: Lfdi, periods: Vec<Period>) -> Result<(), Refused> {
-        self.controls(device)?.set_schedule(periods)
+        self.change_controls(device, |controls| controls.set_schedule(periods))?
     }
 
     fn check(&self, device: &Device) -> Result<(), Refused> {
@@ -187,35 +236,98 @@ impl Fleet {
         self.clients.get_mut(&client).expect("it has been admitted")
     }
 
-    fn take(&mut self, device: Lfdi) -> Option<Served> {
-        self.stir(device, true);
-        while let Some((point, _)) = self.devices.get(&device)?.mirrors.last() {
-            self.remove_mirror(device, point.mrid);
+    pub(crate) fn list(&mut self, served: Served, is_shut_out: bool) {
+        let Device { lfdi, owner, registered, .. } = served.device;
+        let client = self.client(owner);
+        client.devices.insert_ord((Reverse(registered), lfdi));
+        served.mirrors.iter().for_each(|(point, _)| client.mirrors.insert_ord((Reverse(point.mrid), lfdi)));
+        match is_shut_out {
+            true => self.former.entry(lfdi).or_default().push(served),
+            false => drop(self.devices.insert(lfdi, served)),
         }
-        let served = self.devices.remove(&device)?;
-        remove_sorted(&mut self.client(served.device.owner).devices, &(Reverse(served.device.registered), device));
-        Some(served)
     }
 
-    /// The one way from a client to a device.
+    fn unlist(&mut self, served: &Served) {
+        let Device { lfdi, owner, registered, .. } = served.device;
+        let client = self.client(owner);
+        remove_sorted(&mut client.devices, &(Reverse(registered), lfdi));
+        served.mirrors.iter().for_each(|(point, _)| remove_sorted(&mut client.mirrors, &(Reverse(point.mrid), lfdi)));
+        served.delete_its_records(&self.store);
+    }
+
+    /// Takes a device from its client.
+    fn take(&mut self, device: Lfdi) -> Option<Controls> {
+        self.stir(device, self.served(device).is_none());
+        let mut served = self.devices.remove(&device)?;
+        self.unlist(&served);
+        if served.controls.is_read() {
+            let mut former = Served::new(served.device, served.controls.part_with_its_client());
+            former.keep_the_device(&self.store, true);
+            self.list(former, true);
+        }
+        Some(served.controls)
+    }
+
+    fn take_former(&mut self, client: Lfdi, device: Lfdi) -> Option<Controls> {
+        let all = self.former.get_mut(&device)?;
+        let former = all.swap_remove(all.iter().position(|it| it.device.owner == client)?);
+        if all.is_empty() {
+            self.former.remove(&device);
+        }
+        self.unlist(&former);
+        Some(former.controls)
+    }
+
+    /// The one way from a client to a device that it may change.
     pub(crate) fn owned(&mut self, client: Lfdi, device: Lfdi) -> Parsed<&mut Served> {
-        self.devices.get_mut(&device).filter(|served| served.device.owner == client).ok_or(Refusal::NotFound)
+        let is_shut_out = self.former.get(&device).into_iter().flatten().any(|it| it.device.owner == client);
+        let refusal = if is_shut_out { Refusal::Forbidden } else { Refusal::NotFound };
+        self.devices.get_mut(&device).filter(|served| served.device.owner == client).ok_or(refusal)
     }
 
-    /// Adds or replaces a point of a device that exists, with all of the post or none of it.
+    /// And the one way to a device that it may read.
+    pub(crate) fn shown(&self, client: Lfdi, device: Lfdi) -> Parsed<&Served> {
+        let mut all = self.devices.get(&device).into_iter().chain(self.former.get(&device).into_iter().flatten());
+        all.find(|served| served.device.owner == client).ok_or(Refusal::NotFound)
+    }
+
+    /// The same, for what reading it changes.
+    pub(crate) fn show<T>(&mut self, client: Lfdi, device: Lfdi, read: impl FnOnce(&mut Served) -> T) -> Parsed<T> {
+        let mut all =
+            self.devices.get_mut(&device).into_iter().chain(self.former.get_mut(&device).into_iter().flatten());
+        let served = all.find(|served| served.device.owner == client).ok_or(Refusal::NotFound)?;
+        let outcome = read(served);
+        served.keep_the_controls(&self.store);
+        Ok(outcome)
+    }
+
+    /// Controls that are withheld usually come within seconds. But an aggregator must not wait for each of a dark area's in turn.
+    pub(crate) fn is_worth_waiting_for(&mut self, client: Lfdi, device: Lfdi, most_s: Time, now: Time) -> bool {
+        if !self.shown(client, device).is_ok_and(|served| served.controls.is_withheld()) {
+            return false;
+        }
+        let waited = &mut self.client(client).waited;
+        if now - *waited >= WAITS_APART_S.max(most_s) {
+            *waited = now;
+        }
+        now - *waited < most_s
+    }
+
+    /// Adds or replaces a point of a device that exists, with all of the post or none of it. mRIDs need only differ within a point.
     pub(crate) fn post_mirror(&mut self, point: Point, post: &[Posted]) -> Parsed<Vec<Reading>> {
         let (device, mrid) = (point.device, point.mrid);
-        if post.iter().any(|posted| self.meters.get(&posted.mrid).is_some_and(|(owner, _)| *owner != device)) {
-            return Err(Refusal::Conflict);
-        }
         let served = &self.devices[&device];
-        let (meters, mut readings) = point.take(served.mirror(mrid).map_or(&[], |(_, meters)| meters), post)?;
-        let is_full = served.mirror(mrid).is_err() && served.mirrors.len() == MOST_MIRRORS;
+        let old = served.mirror(mrid).ok();
+        let (meters, mut readings) = point.take(old.map_or(&[], |(_, meters)| meters), post)?;
+        let is_as_it_was = old.is_some_and(|(it, its)| *it == point && meters.iter().all(|meter| its.contains(meter)));
+        let is_full = old.is_none() && served.mirrors.len() == MOST_MIRRORS;
         self.remove_mirror(device, if is_full { served.mirrors[0].0.mrid } else { mrid });
 
-        self.meters.extend(meters.iter().map(|meter| (meter.mrid, (device, mrid))));
         let served = self.devices.get_mut(&device).expect("it was found above");
         served.mirrors.push((point, meters));
+        if !is_as_it_was {
+            served.keep_the_mirrors(&self.store);
+        }
         readings.iter_mut().for_each(|it| mirror::note_declarations(&served.mirrors, it));
         let owner = served.device.owner;
         self.client(owner).mirrors.insert_ord((Reverse(mrid), device));
@@ -225,12 +337,8 @@ impl Fleet {
     pub(crate) fn remove_mirror(&mut self, device: Lfdi, mrid: Hex) {
         let Some(served) = self.devices.get_mut(&device) else { return };
         let Some(place) = served.mirrors.iter().position(|(point, _)| point.mrid == mrid) else { return };
-        let (owner, (_, meters)) = (served.device.owner, served.mirrors.remove(place));
-        for meter in meters {
-            if self.meters.get(&meter.mrid) == Some(&(device, mrid)) {
-                self.meters.remove(&meter.mrid);
-            }
-        }
+        served.mirrors.remove(place);
+        let owner = served.device.owner;
         remove_sorted(&mut self.client(owner).mirrors, &(Reverse(mrid), device));
     }
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 /// A long-form device identifier. A client's comes from its certificate, and an aggregator chooses those of its devices.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Lfdi(#[serde(with = "hex")] pub [u8; 20]);
 
@@ -15,6 +15,11 @@ impl Lfdi {
     pub fn of_certificate(der: &[u8]) -> Lfdi {
         let digest = ring::digest::digest(&ring::digest::SHA256, der);
         Lfdi(*digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
+    }
+
+    /// How late the device starts, where the server spreads starts and does not leave that to clients. It is the same each time.
+    pub fn delay_s(self, most_s: u16) -> u16 {
+        (digest(&self) % (u64::from(most_s) + 1)) as u16
     }
 
     /// The short form: the first 36 bits in decimal, and a check digit. Two of 100,000 devices share one in 7% of

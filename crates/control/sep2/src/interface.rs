@@ -22,7 +22,7 @@ pub trait Utility: Send + Sync + 'static {
         true
     }
 
-    /// Takes what a device has said. It must not block.
+    /// Takes what a device has said. It must not block. The client is answered once what it puts in the [`Store`](crate::Store) is written.
     fn report(&self, device: Lfdi, report: Report);
 }
 
@@ -79,7 +79,7 @@ impl Default for Settings {
 }
 
 /// A registered device.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Device {
     pub lfdi: Lfdi,
@@ -95,7 +95,7 @@ pub struct Device {
 }
 
 /// How one device is served.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Terms {
     /// How often it is to read its controls, and to post its readings.
@@ -151,9 +151,9 @@ pub struct Lease {
     pub expires: Time,
 }
 
-/// A control that is published ahead. It needs no lease, so a device that is cut off still follows it. Wherever a leased
-/// control overlaps it, it is withdrawn.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+/// A control that is published ahead. It needs no lease, so a device that is cut off still follows it. Under a lease it can only
+/// tighten, and only until the first poll after it has begun.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Period {
     pub start: Time,
@@ -199,7 +199,7 @@ pub enum Report {
 }
 
 /// A flat resource that a client fills in.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FormKind {
     Capability,
@@ -222,7 +222,7 @@ pub enum Field {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Reading {
-    /// Bit 1 is set for the whole site, and bit 3 for the inverter alone.
+    /// They give its [`Place`].
     pub role_flags: u16,
     pub kind: ReadingKind,
     /// With its multiplier applied.
@@ -241,13 +241,23 @@ pub struct Reading {
     pub declared_points: usize,
 }
 
-impl Reading {
-    /// A bit of its role.
-    pub const WHOLE_SITE: u16 = 2;
+/// Where a meter is, on the side of the grid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    Site,
+    Device,
+}
+
+impl Place {
+    /// `None` for DC, for a car's charger, and for a meter that does not say.
+    pub fn of(role_flags: u16) -> Option<Place> {
+        let [is_the_site, is_a_car, is_a_der, is_dc] = [1, 2, 3, 5].map(|bit| role_flags >> bit & 1 == 1);
+        is_the_site.then_some(Place::Site).or(is_a_der.then_some(Place::Device)).filter(|_| !is_a_car && !is_dc)
+    }
 }
 
 /// The standard's codes, each 0 if the client left it out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadingKind {
     /// 29 is volts, 33 hertz, 38 watts and 63 vars.
     pub unit: u8,

@@ -1,13 +1,15 @@
 //! Mirror usage points, by which a client declares its meters once and then posts their bare readings.
 
+use serde::{Deserialize, Serialize};
+
 use crate::request::Refusal;
 use crate::xml::{Element, Hex, Parsed, scaled};
-use crate::{Lfdi, Reading, ReadingKind, Time};
+use crate::{Lfdi, Place, Reading, ReadingKind, Time};
 
 /// For each point. Three phases of five quantities, each with its average, least and most, take 45.
 pub(crate) const MOST_METERS: usize = 64;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Point {
     pub(crate) mrid: Hex,
     pub(crate) device: Lfdi,
@@ -17,9 +19,9 @@ pub(crate) struct Point {
     pub(crate) status: u8,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Meter {
-    pub(crate) mrid: u128,
+    mrid: u128,
     kind: ReadingKind,
     power: i8,
     /// How long each reading of a set lasts, or 0.
@@ -29,7 +31,7 @@ pub(crate) struct Meter {
 /// One `MirrorMeterReading`, as it was posted.
 #[derive(Debug)]
 pub(crate) struct Posted {
-    pub(crate) mrid: u128,
+    mrid: u128,
     declared: Option<Meter>,
     samples: Vec<Sample>,
 }
@@ -99,7 +101,7 @@ pub(crate) fn note_declarations(points: &[(Point, Vec<Meter>)], reading: &mut Re
     // Clients name the same measurement in several ways, but for these.
     let sort = |it: ReadingKind| (it.unit, it.single_phase(), it.flow == 19, it.qualifier == 8, it.qualifier == 9);
     let has_its_like = |(point, meters): &&(Point, Vec<Meter>)| {
-        (point.role_flags.value as u16 ^ role) & Reading::WHOLE_SITE == 0
+        Place::of(point.role_flags.value as u16) == Place::of(role)
             && meters.iter().any(|it| sort(it.kind) == sort(own))
     };
     reading.declared_points = points.iter().filter(has_its_like).count();

@@ -15,6 +15,7 @@ use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
@@ -37,6 +38,7 @@ struct Courier {
     receiver: Receiver,
     tls: TlsConnector,
     is_in_service: Arc<dyn Fn() -> bool + Send + Sync>,
+    lookout: Mutex<()>,
 }
 
 /// Dropping it hangs up.
@@ -63,7 +65,9 @@ impl Server {
                 couriers.entry(client).or_insert_with(|| {
                     let (server, is_in_service) = (self.clone(), is_in_service.clone());
                     let tls = tls::towards(client, &identity, &roots).into();
-                    let courier = Arc::new(Courier { server, client, receiver: receiver.clone(), tls, is_in_service });
+                    let lookout = Mutex::new(());
+                    let courier =
+                        Arc::new(Courier { server, client, receiver: receiver.clone(), tls, is_in_service, lookout });
                     (receiver, (0..CONNECTIONS).map(|_| courier.clone().run()).collect())
                 });
             }
@@ -73,24 +77,32 @@ impl Server {
 }
 
 impl Courier {
+    /// Only one of its tasks looks at a time, so that an idle subscriber costs the fleet's lock little.
+    async fn next(&self) -> Notification {
+        let lookout = self.lookout.lock().await;
+        loop {
+            let (next, store, count) = {
+                let mut fleet = self.server.fleet();
+                let (count, now) = (fleet.store.count(), self.server.clock().now());
+                let next = if (self.is_in_service)() { fleet.next_notification(self.client, now) } else { Err(false) };
+                (next, fleet.store.clone(), count)
+            };
+            match next {
+                Ok(notification) => {
+                    drop(lookout);
+                    store.written_since(count).await;
+                    return notification;
+                }
+                Err(true) => yield_now().await,
+                Err(false) => sleep(IDLE_LOOK).await,
+            }
+        }
+    }
+
     async fn run(self: Arc<Courier>) -> Infallible {
         let (clock, mut connection) = (self.server.clock(), None);
         loop {
-            let next = {
-                let mut fleet = self.server.fleet();
-                if (self.is_in_service)() { fleet.next_notification(self.client, clock.now()) } else { Err(false) }
-            };
-            let notification = match next {
-                Ok(notification) => notification,
-                Err(true) => {
-                    yield_now().await;
-                    continue;
-                }
-                Err(false) => {
-                    sleep(IDLE_LOOK).await;
-                    continue;
-                }
-            };
+            let notification = self.next().await;
             let answer = timeout(PATIENCE, self.deliver(&notification, &mut connection)).await;
             let answer = answer.context("it did not answer").flatten();
             let delivery = match answer {
@@ -138,6 +150,8 @@ impl Courier {
         let Receiver { has_tls, host, port } = &self.receiver;
         let stream = TcpStream::connect((host.as_str(), *port)).await?;
         stream.set_nodelay(true)?;
+        // Or the system would go on sending a notification that has been given up, and it could arrive after a later one.
+        stream.set_zero_linger()?;
         match has_tls {
             true => Connection::over(self.tls.connect(ServerName::try_from(host.clone())?, stream).await?).await,
             false => Connection::over(stream).await,

@@ -95,6 +95,11 @@ impl Path {
             .then_some(device)
     }
 
+    /// The same, or its default control.
+    pub(crate) fn obeyed(self) -> Option<Lfdi> {
+        if let Path::Of(device, Part::DefaultControl) = self { Some(device) } else { self.polled() }
+    }
+
     fn parse_plain(text: &str) -> Option<Path> {
         let Some(rest) = text.strip_prefix("/edev/") else { return by_name(&ROOTS, text) };
         let (device, rest) = rest.split_at_checked(40)?;
@@ -176,6 +181,15 @@ pub(crate) enum Change {
 }
 
 impl Request {
+    /// The device that it is about, which only a client that has registered that would know of.
+    pub(crate) fn device(&self) -> Option<Lfdi> {
+        match *self {
+            Request::Get(Path::Of(_, Part::Subscriptions | Part::Subscription(_)), _) => None,
+            Request::Get(Path::Of(device, _), _) | Request::Change(device, _) => Some(device),
+            _ => None,
+        }
+    }
+
     pub(crate) fn parse(method: &Method, path: &str, query: &str, body: &[u8]) -> Parsed<Request> {
         match (method, Path::parse(path).ok_or(Refusal::NotFound)?) {
             (&Method::GET | &Method::HEAD, path) => Ok(Request::Get(path, Page::parse(query)?)),
@@ -253,6 +267,18 @@ pub(crate) enum Refusal {
 }
 
 impl Refusal {
+    /// `None` if it is no mistake of the client's, or of the grid model's.
+    pub(crate) fn cause(&self) -> Option<&str> {
+        match self {
+            Refusal::Malformed(cause) | Refusal::Invalid(cause) => Some(cause),
+            Refusal::Forbidden => Some("the grid model does not give it the device that it speaks for"),
+            Refusal::WrongMethod => Some("the resource does not take its method"),
+            Refusal::TooLarge => Some("its request is too large"),
+            Refusal::TooMany => Some("it makes too many requests"),
+            Refusal::NotFound | Refusal::Conflict | Refusal::Unavailable | Refusal::Silence => None,
+        }
+    }
+
     pub(crate) fn status(&self) -> StatusCode {
         match self {
             Refusal::Malformed(_) | Refusal::Invalid(_) => StatusCode::BAD_REQUEST,

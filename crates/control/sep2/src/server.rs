@@ -21,10 +21,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::answer::{Outcome, Reply};
+use crate::complaints::Complaints;
 use crate::request::{Refusal, Request};
 use crate::seats::{Party, Seats};
 use crate::tls::{self, Identity};
-use crate::{Enrolment, Fleet, Lfdi, Role, Time, Unsaved, Utility};
+use crate::{Enrolment, Fleet, Lfdi, Role, Store, Time, Unsaved, Utility};
 
 const LOOK_AGAIN: Duration = Duration::from_millis(250);
 const MOST_BODY_BYTES: usize = 64 << 10;
@@ -82,7 +83,7 @@ pub struct Server {
     clock: Clock,
 }
 
-fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of the lock has panicked")
 }
 
@@ -109,9 +110,19 @@ impl Server {
         utility: impl Utility,
     ) -> Infallible {
         let server = self.clone();
-        let tls = tls::config(identity, move |client| server.fleet().clients.contains_key(&client)).into();
+        // Strangers have an allowance apart, so that they cannot hide the mistakes of clients.
+        let (strangers, complaints, store) = (Complaints::new(), Complaints::new(), self.fleet().store.clone());
+        let is_admitted = move |client| {
+            let is_admitted = server.fleet().clients.contains_key(&client);
+            if !is_admitted {
+                strangers.note(client, "the grid model has its certificate in no `sep2` or `aggregator`");
+            }
+            is_admitted
+        };
+        let tls = tls::config(identity, is_admitted).into();
         let seats = Mutex::new(Seats::new(limits.connections));
-        let port = Arc::new(Port { server: self, tls, limits, seats, next_seat: AtomicU64::new(0), utility });
+        let next_seat = AtomicU64::new(0);
+        let port = Arc::new(Port { server: self, store, tls, limits, seats, next_seat, complaints, utility });
         let mut tasks = JoinSet::new();
         loop {
             match listener.accept().await {
@@ -133,6 +144,8 @@ impl Server {
 
 struct Port<U> {
     server: Server,
+    store: Store,
+    complaints: Complaints,
     tls: TlsAcceptor,
     limits: Limits,
     seats: Mutex<Seats<oneshot::Sender<Infallible>>>,
@@ -189,6 +202,9 @@ impl<U: Utility> Connection<U> {
             self.keep_its_seat(client);
             let reply = self.answer(client, request).await;
             self.note_progress();
+            if let Some(cause) = reply.as_ref().err().and_then(Refusal::cause) {
+                self.port.complaints.note(client, cause);
+            }
             match reply.inspect_err(|refusal| tracing::debug!(%client, ?refusal)) {
                 Err(Refusal::Silence) => Err("it cannot be answered just now"),
                 reply => Ok(response(reply)),
@@ -220,26 +236,24 @@ impl<U: Utility> Connection<U> {
         }
     }
 
-    /// Controls that are withheld usually come within seconds, so a request for them waits.
-    async fn outcome_of(&self, client: Lfdi, request: Request) -> Result<Outcome, Refusal> {
-        let Port { server, utility, limits: Limits { patience, .. }, .. } = &*self.port;
-        let attempt = |request| {
-            // The clock is read under the lock, so that the fleet never sees time go back.
-            let mut fleet = server.fleet();
-            utility.is_in_service().then(|| fleet.answer(client, request, server.clock.now())).ok_or(Refusal::Silence)
-        };
-        let Request::Get(path, page) = request else { return attempt(request)? };
-        let give_up = Instant::now() + *patience / 2;
-        loop {
-            match attempt(Request::Get(path, page))? {
-                Err(Refusal::Silence) if Instant::now() < give_up => sleep(LOOK_AGAIN).await,
-                outcome => return outcome,
-            }
+    /// With the store's count before it.
+    async fn outcome_of(&self, client: Lfdi, request: Request) -> Result<(Outcome, u64), Refusal> {
+        let Port { server, store, utility, limits: Limits { patience, .. }, .. } = &*self.port;
+        let obeyed = if let Request::Get(path, _) = &request { path.obeyed() } else { None };
+        let most_s = patience.as_secs() as Time / 2;
+        while obeyed.is_some_and(|it| server.fleet().is_worth_waiting_for(client, it, most_s, server.clock.now())) {
+            sleep(LOOK_AGAIN).await;
+        }
+        // The clock is read under the lock, so that the fleet never sees time go back.
+        let (mut fleet, count) = (server.fleet(), store.count());
+        match utility.is_in_service() {
+            true => Ok((fleet.answer(client, request, server.clock.now())?, count)),
+            false => Err(Refusal::Silence),
         }
     }
 
     async fn answer(&self, client: Lfdi, request: hyper::Request<Incoming>) -> Result<Reply, Refusal> {
-        let Port { server, utility, limits: Limits { patience, .. }, .. } = &*self.port;
+        let Port { server, store, utility, limits: Limits { patience, .. }, .. } = &*self.port;
         let charged = server.fleet().charge(client, server.clock.now());
         if charged == Err(Refusal::TooMany) {
             // A refusal costs as much as an answer, so only the wait slows a client that does not listen.
@@ -257,25 +271,32 @@ impl<U: Utility> Connection<U> {
             }
         })?;
         let request = Request::parse(&head.method, head.uri.path(), head.uri.query().unwrap_or(""), &body.to_bytes())?;
-        // Only a client that has registered knows this path, so the record of that has been lost. A 404 would free the device for good.
-        let polled = if let Request::Get(path, _) = &request { path.polled() } else { None };
-        if let Some(device) = polled.filter(|device| server.fleet().unregistered.contains_key(device)) {
+        // The record of its registration has been lost. A 404 would free the device for good.
+        if let Some(device) = request.device().filter(|device| server.fleet().unregistered.contains_key(device)) {
             let saved =
                 timeout(*patience / 2, utility.save(Enrolment::Register { client, device, category: None })).await;
             if matches!(saved, Ok(Err(Unsaved::Unavailable)) | Err(_)) {
                 return Err(Refusal::Silence);
             }
         }
-        match self.outcome_of(client, request).await? {
-            Outcome::Done(reply) => Ok(reply),
+        let (outcome, count) = self.outcome_of(client, request).await?;
+        match outcome {
+            Outcome::Done(reply) => {
+                store.written_since(count).await;
+                // That may have taken a while.
+                utility.is_in_service().then_some(reply).ok_or(Refusal::Silence)
+            }
             Outcome::Reported(reply, device, report) => {
                 utility.report(device, report);
+                store.written_since(count).await;
                 Ok(reply)
             }
             Outcome::Pending(reply, enrolment) => {
-                let refusal = match enrolment {
+                let refusal = match &enrolment {
                     Enrolment::Register { .. } => Refusal::Forbidden,
-                    Enrolment::ConnectionPoint { .. } => Refusal::Invalid("the connection point is refused".into()),
+                    Enrolment::ConnectionPoint { device, id } => {
+                        Refusal::Invalid(format!("{device} claims the connection point {id}, which is not its `nmi`"))
+                    }
                 };
                 match timeout(*patience / 2, utility.save(enrolment)).await {
                     Ok(Ok(())) => Ok(reply),

@@ -9,13 +9,14 @@ use std::str::FromStr;
 
 use hyper::Uri;
 use imbl::Vector;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 use crate::answer::Reply;
 use crate::identity::digest;
+use crate::records::SUBSCRIPTION;
 use crate::request::{Page, Part, Path, Refusal};
 use crate::xml::{Element, Parsed, Writer};
-use crate::{Fleet, Lfdi, Time};
+use crate::{Fleet, Lfdi, Store, Time};
 
 const AT_ONCE: Time = Time::MIN;
 const LONGEST_RETRY_S: Time = 60;
@@ -32,7 +33,7 @@ pub struct Receiver {
 }
 
 /// A resource that can be subscribed to. A client has one subscription to each at most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Topic {
     Devices,
     Of(Lfdi, u8),
@@ -48,15 +49,19 @@ pub(crate) struct Subscriber {
     pub(crate) topics: Vector<Topic>,
     subscriptions: HashMap<Topic, Subscription>,
     due: BTreeSet<(Time, Topic)>,
+    /// Whether its devices have changed since it read their list from this start. `None` if it has not.
+    pub(crate) lacks_a_change: Option<bool>,
+    /// When its receiver last took a notification.
+    heard: Time,
 }
 
 /// As the client posted it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Wish {
-    topic: Topic,
+    pub(crate) topic: Topic,
     level: String,
     limit: u32,
-    uri: Uri,
+    uri: String,
 }
 
 #[derive(Debug)]
@@ -130,7 +135,12 @@ impl Topic {
         }
     }
 
-    fn href(self, client: Lfdi) -> Path {
+    /// Some clients discover all their devices again when they are told of any other, and lose a control that comes meanwhile.
+    fn is_of_controls(self) -> bool {
+        !matches!(self.path(), Path::Devices | Path::Of(_, Part::Assignments))
+    }
+
+    pub(crate) fn href(self, client: Lfdi) -> Path {
         Path::Of(client, Part::Subscription(self))
     }
 }
@@ -148,7 +158,7 @@ impl Wish {
             topic: root.required("subscribedResource", topic)?,
             level: root.required("level", |level| level.text(16))?,
             limit: root.required("limit", Element::value)?,
-            uri: root.required("notificationURI", uri)?,
+            uri: root.required("notificationURI", uri)?.to_string(),
         })
     }
 }
@@ -167,13 +177,17 @@ impl Subscriber {
     }
 
     fn new(receiver: Receiver) -> Subscriber {
-        Subscriber { receiver, topics: Vector::new(), subscriptions: HashMap::new(), due: BTreeSet::new() }
+        let (topics, subscriptions, due) = Default::default();
+        Subscriber { receiver, topics, subscriptions, due, lacks_a_change: None, heard: 0 }
     }
 
-    /// One that is failing keeps to its own times, unless the attempt that is under way succeeds.
+    fn delete_its_records(&self, client: Lfdi, store: &Store) {
+        self.topics.iter().for_each(|topic| store.delete(SUBSCRIPTION, topic.href(client)));
+    }
+
+    /// Even one that is failing is tried at once, since the change may be a stop.
     fn stir(&mut self, topic: Topic) {
-        if self.subscriptions.get(&topic).is_some_and(|it| (it.failures == 0 || it.is_being_sent) && it.due != AT_ONCE)
-        {
+        if self.subscriptions.get(&topic).is_some_and(|it| it.due != AT_ONCE) {
             self.look_by(topic, AT_ONCE);
         }
     }
@@ -206,7 +220,9 @@ impl Subscriber {
 impl Fleet {
     /// Only these clients may subscribe. One whose receiver changes loses its subscriptions.
     pub fn set_receivers(&mut self, receivers: &HashMap<Lfdi, Receiver>) {
-        self.subscribers.retain(|client, it| receivers.get(client) == Some(&it.receiver));
+        for (client, ended) in self.subscribers.extract_if(|client, it| receivers.get(client) != Some(&it.receiver)) {
+            ended.delete_its_records(client, &self.store);
+        }
         for (client, receiver) in receivers {
             self.subscribers.entry(*client).or_insert_with(|| Subscriber::new(receiver.clone()));
         }
@@ -214,40 +230,54 @@ impl Fleet {
 
     pub(crate) fn end_subscriptions_of(&mut self, client: Lfdi) {
         if let Some(subscriber) = self.subscribers.get_mut(&client) {
+            subscriber.delete_its_records(client, &self.store);
             *subscriber = Subscriber::new(subscriber.receiver.clone());
         }
     }
 
-    /// The first notification goes at once, since the resource may have changed since the client read it.
+    /// The first notification goes at once, if the resource may have changed since the client read it.
     pub(crate) fn subscribe(&mut self, client: Lfdi, wish: Wish) -> Parsed<Reply> {
         let topic = wish.topic;
         if let Topic::Of(device, _) = topic {
-            self.owned(client, device).map_err(|_| Refusal::Invalid("subscribedResource is no resource".into()))?;
+            self.shown(client, device).map_err(|_| Refusal::Invalid("subscribedResource is no resource".into()))?;
         }
         let subscriber = self.subscribers.get_mut(&client).ok_or(Refusal::NotFound)?;
-        if Receiver::of(&wish.uri).as_ref() != Some(&subscriber.receiver) {
+        if wish.uri.parse().ok().and_then(|uri| Receiver::of(&uri)).as_ref() != Some(&subscriber.receiver) {
             return Err(Refusal::Invalid("notificationURI is not at the receiver that the utility knows".into()));
         }
         let old = subscriber.remove(topic);
+        self.store.put(SUBSCRIPTION, topic.href(client), &(client, &wish));
+        let is_owed = old.as_ref().is_some_and(|old| old.due != Time::MAX || old.is_being_sent);
         let is_being_sent = old.as_ref().is_some_and(|old| old.is_being_sent);
         let subscription = Subscription { wish, delivered: None, failures: 0, is_being_sent, due: Time::MAX };
         subscriber.subscriptions.insert(topic, subscription);
         subscriber.topics.insert_ord(topic);
-        subscriber.stir(topic);
+        if is_owed || topic.is_of_controls() || topic == Topic::Devices && subscriber.lacks_a_change == Some(true) {
+            subscriber.stir(topic);
+        }
         Ok(if old.is_some() { Reply::Changed } else { Reply::Created }(Some(topic.href(client))))
     }
 
     pub(crate) fn unsubscribe(&mut self, client: Lfdi, topic: Topic) -> Parsed<Reply> {
         let removed = self.subscribers.get_mut(&client).and_then(|subscriber| subscriber.remove(topic));
-        removed.map(|_| Reply::Changed(None)).ok_or(Refusal::NotFound)
+        removed.ok_or(Refusal::NotFound)?;
+        self.store.delete(SUBSCRIPTION, topic.href(client));
+        Ok(Reply::Changed(None))
     }
 
-    /// Something of the device may have changed. So may its owner's list of devices, if it `is_listed_anew`.
+    /// The device's controls may have changed. So may all else, and its owner's list of devices, if it `is_listed_anew`.
     pub(crate) fn stir(&mut self, device: Lfdi, is_listed_anew: bool) {
-        let owner = self.devices.get(&device).filter(|_| !self.subscribers.is_empty()).map(|it| it.device.owner);
-        let Some(subscriber) = owner.and_then(|owner| self.subscribers.get_mut(&owner)) else { return };
-        let topics = (0..PARTS.len() as u8).map(|part| Topic::Of(device, part));
-        topics.chain(is_listed_anew.then_some(Topic::Devices)).for_each(|topic| subscriber.stir(topic));
+        if self.subscribers.is_empty() {
+            return;
+        }
+        let owners = self.devices.get(&device).map(|it| (it.device.owner, is_listed_anew));
+        let former = self.former.get(&device).into_iter().flatten().map(|it| (it.device.owner, false));
+        for (client, is_listed_anew) in owners.into_iter().chain(former) {
+            let Some(subscriber) = self.subscribers.get_mut(&client) else { continue };
+            subscriber.lacks_a_change = subscriber.lacks_a_change.map(|lacks| lacks || is_listed_anew);
+            let topics = (0..PARTS.len() as u8).map(|part| Topic::Of(device, part)).chain([Topic::Devices]);
+            topics.filter(|topic| is_listed_anew || topic.is_of_controls()).for_each(|topic| subscriber.stir(topic));
+        }
     }
 
     pub(crate) fn stir_all(&mut self) {
@@ -270,7 +300,7 @@ impl Fleet {
     fn look(&mut self, client: Lfdi, Wish { topic, limit, uri, .. }: Wish, now: Time) -> Option<Notification> {
         const DEFAULT: u8 = 0;
         const RESOURCE_DELETED: u8 = 4;
-        let next_look = self.next_look(topic, now);
+        let (next_look, uri) = (self.next_look(client, topic, now), uri.parse().ok()?);
         let resource =
             |fleet: &mut Fleet, w: &mut Writer| fleet.write_resource(w, client, topic.path(), Page::first(limit), now);
         let write = |status, resource: &mut dyn FnMut(&mut Writer) -> Parsed<()>| {
@@ -291,7 +321,9 @@ impl Fleet {
         match body {
             Ok(body) if subscription.delivered == Some(digest(&body)) => {
                 subscriber.look_by(topic, next_look);
-                self.note_poll(topic.path(), now);
+                // That is no sign of life, unless the client has given one.
+                let heard = subscriber.heard.max(self.clients.get(&client)?.spent.1);
+                self.note_poll(client, topic.path(), heard);
                 None
             }
             Ok(body) => {
@@ -299,22 +331,26 @@ impl Fleet {
                 Some(Notification { uri, body, topic, made: now })
             }
             Err(Refusal::NotFound) => {
-                subscriber.remove(topic);
+                self.unsubscribe(client, topic).ok()?;
                 Some(Notification { uri, body: write(RESOURCE_DELETED, &mut |_| Ok(())).ok()?, topic, made: now })
             }
-            // Its controls are withheld, and it is stirred when they are published.
+            // Its controls are unknown, and it is stirred when they are published.
             Err(_) => None,
         }
     }
 
     /// Only controls change by themselves, as they are renewed. Call it before they are brought up to date.
-    fn next_look(&self, topic: Topic, now: Time) -> Time {
+    fn next_look(&self, client: Lfdi, topic: Topic, now: Time) -> Time {
         let Path::Of(device, Part::Programs | Part::Controls) = topic.path() else { return Time::MAX };
-        let Some(served) = self.devices.get(&device) else { return Time::MAX };
+        let Ok(served) = self.shown(client, device) else { return Time::MAX };
         now + if served.controls.may_decide(now) { (Time::from(served.device.terms.poll_s) / 2).max(1) } else { 1 }
     }
 
     pub(crate) fn note_delivery(&mut self, client: Lfdi, sent: &Notification, delivery: Delivery, now: Time) {
+        // A subscriber waits no longer than a client that polls.
+        let poll_s =
+            sent.topic.path().obeyed().and_then(|it| self.shown(client, it).ok()).map(|it| it.device.terms.poll_s);
+        let longest_s = poll_s.map_or(LONGEST_RETRY_S, Time::from).min(LONGEST_RETRY_S);
         let Some(subscriber) = self.subscribers.get_mut(&client) else { return };
         let Some(subscription) = subscriber.subscriptions.get_mut(&sent.topic).filter(|it| it.is_being_sent) else {
             return;
@@ -322,19 +358,21 @@ impl Fleet {
         subscription.is_being_sent = false;
         match delivery {
             // The client has since subscribed again, for somewhere else.
-            _ if subscription.wish.uri != sent.uri => {}
+            _ if sent.uri != *subscription.wish.uri => {}
             Delivery::Taken => (subscription.delivered, subscription.failures) = (Some(digest(&sent.body)), 0),
-            Delivery::Disowned => return drop(subscriber.remove(sent.topic)),
+            Delivery::Disowned => return drop(self.unsubscribe(client, sent.topic)),
             // It may have arrived all the same.
             Delivery::Failed => {
-                (subscription.delivered, subscription.due) =
-                    (None, now + LONGEST_RETRY_S.min(1 << subscription.failures));
+                let retry = now + longest_s.min(1 << subscription.failures);
+                let has_changed = subscription.due == AT_ONCE;
+                (subscription.delivered, subscription.due) = (None, if has_changed { AT_ONCE } else { retry });
                 subscription.failures = (subscription.failures + 1).min(8);
             }
         }
         subscriber.look_by(sent.topic, Time::MAX);
         if delivery == Delivery::Taken {
-            self.note_poll(sent.topic.path(), sent.made);
+            subscriber.heard = now;
+            self.note_poll(client, sent.topic.path(), sent.made);
         }
     }
 }

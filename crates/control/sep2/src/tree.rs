@@ -20,20 +20,26 @@ impl Fleet {
         page: Page,
         now: Time,
     ) -> Parsed<()> {
-        if let Some(device) = path.polled() {
-            let Served { controls, device, .. } = self.owned(client, device)?;
-            let is_a_later_page = page.start > 0 && controls.is_being_read(now);
-            if !controls.is_withheld && !is_a_later_page {
-                controls.poll(now, &device.terms);
-            }
+        if let Some(device) = path.obeyed() {
+            self.show(client, device, |Served { controls, device, .. }| {
+                // A program says nothing of limits, and an aggregator that cannot read one goes on to no other.
+                if controls.is_unknown() && !matches!(path, Path::Of(_, Part::Programs | Part::Program)) {
+                    return Err(Refusal::Silence);
+                }
+                controls.note_that_it_is_read();
+                if path.polled().is_some() && !(page.start > 0 && controls.is_being_read(now)) {
+                    controls.poll(now, &device.terms);
+                }
+                Ok(())
+            })??;
+        }
+        if let Some(subscriber) = self.subscribers.get_mut(&client).filter(|_| path == Path::Devices) {
+            subscriber.lacks_a_change = Some(false);
         }
         let (settings, subscriber) = (self.settings, self.subscribers.get(&client));
         let Client { devices, mirrors, role, .. } = &self.clients[&client];
         let subscriptions = subscriber.map(|it| it.topics.len());
-        let tree = |device| {
-            let served = self.devices.get(&device).filter(|served| served.device.owner == client);
-            served.map(|served| Tree { served, settings, subscriptions, now }).ok_or(Refusal::NotFound)
-        };
+        let tree = |device| self.shown(client, device).map(|served| Tree { served, settings, subscriptions, now });
         let listed = |device| tree(device).expect("it is listed");
         // An aggregator's subscriptions hang from an EndDevice of its own, which comes first.
         let own = subscriptions.filter(|_| *role == Role::Aggregator && tree(client).is_err());
@@ -88,20 +94,14 @@ impl Fleet {
             (Path::Of(lfdi, Part::Subscription(topic)), _) if lfdi == client => {
                 subscriber.ok_or(Refusal::NotFound)?.write(w, client, topic)?;
             }
-            (Path::Of(device, part), _) => {
-                let tree = tree(device)?;
-                if tree.served.controls.is_withheld && (path.polled().is_some() || part == Part::DefaultControl) {
-                    return Err(Refusal::Silence);
-                }
-                tree.part(w, part, page)?;
-            }
+            (Path::Of(device, part), _) => tree(device)?.part(w, part, page)?,
         }
         Ok(())
     }
 
     /// The client has this resource as it was then.
-    pub(crate) fn note_poll(&mut self, path: Path, then: Time) {
-        if let Some(served) = path.polled().and_then(|device| self.devices.get_mut(&device)) {
+    pub(crate) fn note_poll(&mut self, client: Lfdi, path: Path, then: Time) {
+        if let Some(served) = path.polled().and_then(|device| self.owned(client, device).ok()) {
             served.controls.polled = served.controls.polled.max(Some(then));
         }
     }
@@ -291,28 +291,26 @@ impl Tree<'_> {
     }
 
     fn control(&self, w: &mut Writer, control: &Control) {
+        const RECEIPT: &str = "01";
         const RECEIPT_AND_OUTCOME: &str = "03";
+        let asked = if control.asks_only_for_a_receipt { RECEIPT } else { RECEIPT_AND_OUTCOME };
         let (href, reply_to) = (self.path(Part::Control(control.id)), self.path(Part::Responses));
         let (period, (status, since)) = (&control.period, control.status(self.now));
-        w.element(
-            "DERControl",
-            &[("href", &href), ("replyTo", &reply_to), ("responseRequired", &RECEIPT_AND_OUTCOME)],
-            |w| {
-                w.leaf("mRID", self.mrid(control.id));
-                w.leaf("creationTime", control.created);
-                w.element("EventStatus", &[], |w| {
-                    w.leaf("currentStatus", status as u8);
-                    w.leaf("dateTime", since);
-                    w.leaf("potentiallySuperseded", false);
-                });
-                w.element("interval", &[], |w| {
-                    w.leaf("duration", control.duration_s());
-                    w.leaf("start", period.start);
-                });
-                w.leaf_if_any("randomizeStart", Some(period.stagger_s).filter(|stagger_s| *stagger_s > 0));
-                control_base(w, &period.values, control.ramp_cs);
-            },
-        );
+        w.element("DERControl", &[("href", &href), ("replyTo", &reply_to), ("responseRequired", &asked)], |w| {
+            w.leaf("mRID", self.mrid(control.id));
+            w.leaf("creationTime", control.created);
+            w.element("EventStatus", &[], |w| {
+                w.leaf("currentStatus", status as u8);
+                w.leaf("dateTime", since);
+                w.leaf("potentiallySuperseded", false);
+            });
+            w.element("interval", &[], |w| {
+                w.leaf("duration", control.duration_s());
+                w.leaf("start", period.start);
+            });
+            w.leaf_if_any("randomizeStart", Some(period.stagger_s).filter(|stagger_s| *stagger_s > 0));
+            control_base(w, &period.values, control.ramp_cs);
+        });
     }
 
     fn logged(&self, w: &mut Writer, logged: &Logged) {

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Write};
 
 use poletop_number::Number;
 use roxmltree::{Document, Node};
+use serde::{Deserialize, Serialize};
 
 use crate::request::Refusal;
 
@@ -94,7 +95,7 @@ pub(crate) fn scaled(value: i64, power: i8) -> Parsed<Number> {
 }
 
 /// A `hexBinary`, which is given back as wide as it came.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Hex {
     pub(crate) value: u128,
     bytes: u8,
@@ -126,7 +127,7 @@ pub(crate) struct Writer {
 }
 
 /// Children that a [`Writer`] has written, to be put in an element later.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Fragment(Box<str>);
 
 impl Writer {

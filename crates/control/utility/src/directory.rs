@@ -8,6 +8,7 @@ use poletop_inspect::api::{GridModel, Table};
 use poletop_language::{Diagnostics, Gateways, Grid, Sep2Row, Sheet};
 use poletop_plan::DeviceName;
 use poletop_sep2::{Device, Fleet, Lfdi, Refused, Role, Terms, Time};
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq)]
 pub struct Listed {
@@ -25,7 +26,7 @@ pub struct Directory {
 }
 
 /// What the keepers have saved of one device.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Enrolled {
     /// When it registered, and the bits of its category.
     pub registered: Option<(Time, u32)>,
@@ -44,7 +45,9 @@ impl Listed {
     /// Tells the fleet all that it is to know of this device.
     pub fn enter(&self, enrolled: &Enrolled, fleet: &mut Fleet) -> Result<(), Refused> {
         let Sep2Row { poll_s, post_s, clock_error_s, pin, ramp_cs, gradient, .. } = self.row;
-        let Some((registered, category)) = enrolled.registered else {
+        // A client that no longer finds its device forgets its default.
+        let as_it_was = fleet.served(self.lfdi()).map(|it| (it.registered, it.category.unwrap_or(0)));
+        let Some((registered, category)) = enrolled.registered.or(as_it_was) else {
             fleet.expect(self.lfdi());
             return Ok(());
         };
@@ -97,10 +100,11 @@ impl Directory {
 
     /// It is worked out with no lock, so that clients wait only for what has changed.
     pub fn changes_since<'a>(&'a self, old: &Directory) -> Changes<'a> {
-        let is_gone = |it: &&Arc<Listed>| self.by_lfdi.get(&it.lfdi()).is_none_or(|new| new.name != it.name);
+        let is_renamed = |it: &&Arc<Listed>| self.by_lfdi.get(&it.lfdi()).is_some_and(|new| new.name != it.name);
         let is_new = |(client, role): &(&Lfdi, &Role)| old.clients.get(client) != Some(role);
         Changes {
-            removed: old.by_lfdi.values().filter(is_gone).map(|it| it.lfdi()).collect(),
+            new: self,
+            renamed: old.by_lfdi.values().filter(is_renamed).map(|it| it.lfdi()).collect(),
             admitted: self.clients.iter().filter(is_new).map(|(client, role)| (*client, *role)).collect(),
             entered: self
                 .by_lfdi
@@ -108,27 +112,28 @@ impl Directory {
                 .filter(|it| old.by_lfdi.get(&it.lfdi()) != Some(it))
                 .map(|it| &**it)
                 .collect(),
-            expelled: old.clients.keys().filter(|client| !self.clients.contains_key(client)).copied().collect(),
         }
     }
 }
 
 pub struct Changes<'a> {
-    /// Also those that have become another row's, and so must not keep their setpoints.
-    removed: Vec<Lfdi>,
+    new: &'a Directory,
+    /// They have become another row's, and so must not keep their setpoints.
+    renamed: Vec<Lfdi>,
     admitted: Vec<(Lfdi, Role)>,
     pub entered: Vec<&'a Listed>,
-    expelled: Vec<Lfdi>,
 }
 
 impl Changes<'_> {
     pub fn apply(&self, enrolled: impl Fn(Lfdi) -> Enrolled, fleet: &mut Fleet) {
         let note = |outcome: Result<(), Refused>| outcome.unwrap_or_else(|refused| tracing::error!("{refused}"));
-        self.removed.iter().for_each(|&device| fleet.remove(device));
+        // The fleet may have more than the last directory had, from the disk.
+        fleet.remove_all_but(|device| self.new.by_lfdi.contains_key(device));
+        self.renamed.iter().for_each(|&device| note(fleet.withhold(device)));
         // A client that is no longer an aggregator still has its devices, until they are entered again.
         self.admitted.iter().for_each(|&(client, _)| note(fleet.admit(client, Role::Aggregator)));
         self.entered.iter().for_each(|listed| note(listed.enter(&enrolled(listed.lfdi()), fleet)));
         self.admitted.iter().for_each(|&(client, role)| note(fleet.admit(client, role)));
-        self.expelled.iter().for_each(|&client| fleet.expel(client));
+        fleet.expel_all_but(|client| self.new.clients.contains_key(client));
     }
 }

@@ -5,7 +5,7 @@
 //! ```text
 //! keepers <── registrar ──> directory ──> the fleet of `poletop-sep2` <── TLS ── clients
 //!                                             ^ setpoints   │ reports
-//! hosts   <── a gateway's daemon, in `pool` <──> `driver` <─┘
+//! hosts   <── a gateway's daemon, in `pool` <──> `driver` <─┴─ `heard`
 //! ```
 //!
 //! Clients and gateways have threads apart, so that no flood of handshakes makes a gateway late. `tenure` says whether this process
@@ -15,12 +15,14 @@ mod config;
 mod declared;
 mod directory;
 mod driver;
+mod heard;
 mod pool;
 mod registrar;
 mod seat;
 mod service;
 mod shared;
 mod succession;
+mod telemetry;
 mod tenure;
 
 pub use seat::Replaced;

@@ -17,7 +17,7 @@ use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::config::Config;
-use crate::driver::{Memory, Rooftops};
+use crate::driver::Rooftops;
 use crate::shared::{Shared, locked};
 
 const DISK_THREADS: usize = 8;
@@ -114,8 +114,8 @@ impl Pool {
         ensure!(!locked(&self.shared.inboxes).contains_key(&name), "it is a copy of the gateway {name}");
         let handle = self.runtime().handle().clone();
         let disk: RunDiskWork = Arc::new(move |work| drop(handle.spawn_blocking(work)));
-        let memory = Memory::open(&config.data, disk.clone(), now());
-        let driver = |waker| Ok(Rooftops::new(self.shared.clone(), name.clone(), waker, memory));
+        self.shared.heard.migrate(&config.data, &self.shared.directory());
+        let driver = |waker| Ok(Rooftops::new(self.shared.clone(), name.clone(), waker));
         let mut daemon = Daemon::start_with(&config, folder, disk, driver)?;
         daemon.parts().0.keep_every_input();
         let (stopper, inbox, signs) = (daemon.stopper(), daemon.parts().1.inbox(), Arc::<Signs>::default());
@@ -170,10 +170,6 @@ async fn drive(mut daemon: AsyncFd<Daemon<Rooftops>>, signs: Arc<Signs>) {
             }
             sleep(QUIET_LOOK).await;
             continue;
-        }
-        // What clients have been thanked for goes to the disk.
-        if signs.is_stopping.load(Relaxed) {
-            driver.take_reports(gateway);
         }
         let Some(due) = daemon.get_mut().poll() else { return };
         let (gateway, driver) = daemon.get_mut().parts();

@@ -12,7 +12,7 @@ use poletop_language::{NamedRow, Sheet};
 use poletop_number::Number;
 use poletop_operator::api::{FactRow, Record};
 use poletop_operator::{Change, Client, Outcome};
-use poletop_sep2::{Enrolment, Lfdi, Unsaved};
+use poletop_sep2::{Enrolment, Left, Lfdi, Unsaved};
 
 use crate::config::Registration;
 use crate::declared::Declared;
@@ -22,12 +22,16 @@ use crate::shared::{Request, Shared, locked};
 
 const REGISTERED: &str = "sep2_registered";
 const NMI: &str = "sep2_nmi";
+/// The kind of the records in which its own disk has both.
+const ENROLLED: &str = "enrolled";
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// For each request in the last save. A rush then makes one revision a second, and an aggregator that asks in turn waits little.
 const SAVE_GAP: Duration = Duration::from_millis(50);
 /// For a look or a save. A client waits 4 s for its answer.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Between two tries at rows that the keepers have lost.
+const SAVE_AGAIN_EVERY: Duration = Duration::from_secs(10);
 /// After more changes than this, it is quicker to fetch everything.
 const MOST_RECORDS: u64 = 500;
 const MOST_ROWS: usize = 10_000;
@@ -44,6 +48,8 @@ pub struct Registrar {
     /// The later revisions that are its own saves.
     own: BTreeSet<u64>,
     enrolled: HashMap<Lfdi, Enrolled>,
+    /// The rows of those that the keepers no longer have, and when they are next saved again.
+    lost: (BTreeSet<(&'static str, Lfdi)>, Instant),
     has_timed_rows: bool,
     /// The facts may have gone back to a backup's since they were last fetched.
     may_be_restored: bool,
@@ -67,8 +73,10 @@ impl Stale {
 }
 
 impl Registrar {
-    pub fn new(shared: Arc<Shared>, client: Client, seat: Seat) -> Registrar {
+    pub fn new(shared: Arc<Shared>, client: Client, seat: Seat, mut left: Left) -> Registrar {
         let registration = locked(&shared.config).registration;
+        let mut enrolled = HashMap::from_iter(left.take::<(Lfdi, Enrolled)>(ENROLLED));
+        enrolled.retain(|&device, _| shared.server.fleet().device(device).is_some());
         Registrar {
             shared,
             client,
@@ -76,7 +84,8 @@ impl Registrar {
             revision: 0,
             stale: Stale::ALL,
             own: BTreeSet::new(),
-            enrolled: HashMap::new(),
+            enrolled,
+            lost: (BTreeSet::new(), Instant::now()),
             has_timed_rows: false,
             may_be_restored: false,
             registration,
@@ -164,6 +173,7 @@ impl Registrar {
             *locked(&self.shared.declared) = Arc::new(Declared::by(self.client.programs()?));
             self.stale.programs = false;
         }
+        self.save_again();
         Ok(())
     }
 
@@ -210,33 +220,56 @@ impl Registrar {
                 its.registered = Some((whole(row, "unix_s").unwrap_or(0), category.unwrap_or(0)));
             }
         }
-        if self.may_be_restored {
-            self.save_again(&mut enrolled)?;
-            self.may_be_restored = false;
-        }
+        self.fill_in_the_lost(&mut enrolled);
+        self.may_be_restored = false;
         let old = std::mem::replace(&mut self.enrolled, enrolled);
-        self.enter(|device| old.get(&device) != self.enrolled.get(&device));
+        let has_changed = |device: &Lfdi| old.get(device) != self.enrolled.get(device);
+        old.keys().chain(self.enrolled.keys()).filter(|it| has_changed(it)).for_each(|&it| self.keep(it));
+        self.enter(|device| has_changed(&device));
         Ok(())
     }
 
-    /// Whatever has been answered, and the keepers no longer have. A client registers only once.
-    fn save_again(&mut self, saved: &mut HashMap<Lfdi, Enrolled>) -> Result<()> {
-        let (mut registered, mut nmi) = (Vec::new(), Vec::new());
+    /// Whatever has been answered, and a restore has taken from the keepers. A client registers only once, so the same goes for a
+    /// registration that is deleted while its device is being served.
+    fn fill_in_the_lost(&mut self, saved: &mut HashMap<Lfdi, Enrolled>) {
+        let was_lost = std::mem::take(&mut self.lost.0);
         for (&device, answered) in &self.enrolled {
+            let is_owed = |fact| self.may_be_restored || was_lost.contains(&(fact, device));
+            let is_needed =
+                || self.registration == Registration::InBand && self.shared.server.fleet().served(device).is_some();
             let its = saved.entry(device).or_default();
-            if its.registered.is_none() && answered.registered.is_some() {
+            if its.registered.is_none() && answered.registered.is_some() && (is_owed(REGISTERED) || is_needed()) {
                 its.registered = answered.registered;
-                registered.push((device, answered.clone()));
+                self.lost.0.insert((REGISTERED, device));
             }
-            if its.nmi.is_none() && answered.nmi.is_some() {
+            if its.nmi.is_none() && answered.nmi.is_some() && is_owed(NMI) {
                 its.nmi.clone_from(&answered.nmi);
-                nmi.push((device, answered.clone()));
+                self.lost.0.insert((NMI, device));
             }
         }
-        for (fact, lost) in [(REGISTERED, registered), (NMI, nmi)] {
-            lost.chunks(MOST_ROWS).try_for_each(|rows| self.save(put(fact, &rows.iter().cloned().collect())))?;
+        saved.retain(|_, its| *its != Enrolled::default());
+    }
+
+    /// Their devices are served meanwhile.
+    fn save_again(&mut self) {
+        while let Some(&(fact, _)) = self.lost.0.first().filter(|_| self.lost.1 <= Instant::now()) {
+            let devices = self.lost.0.iter().take_while(|(its, _)| *its == fact).take(MOST_ROWS);
+            let rows = BTreeMap::from_iter(devices.map(|&(_, device)| (device, self.enrolled[&device].clone())));
+            match self.save(put(fact, &rows)) {
+                Ok(()) => self.lost.0.retain(|(its, device)| *its != fact || !rows.contains_key(device)),
+                Err(error) => {
+                    tracing::warn!(devices = rows.len(), "cannot save the lost rows of `{fact}` again: {error:#}");
+                    self.lost.1 = Instant::now() + SAVE_AGAIN_EVERY;
+                }
+            }
         }
-        Ok(())
+    }
+
+    fn keep(&self, device: Lfdi) {
+        match self.enrolled.get(&device) {
+            Some(enrolled) => self.shared.store.put(ENROLLED, device, &(device, enrolled)),
+            None => self.shared.store.delete(ENROLLED, device),
+        }
     }
 
     fn fetch_model(&mut self) -> Result<()> {
@@ -246,6 +279,7 @@ impl Registrar {
         }
         let (old, new) = (self.shared.directory(), Arc::new(Directory::of(model)?));
         let changes = new.changes_since(&old);
+        self.shared.heard.follow(&new);
         let mut fleet = self.shared.server.fleet();
         changes.apply(|device| self.standing_of(device), &mut fleet);
         *locked(&self.shared.directory) = new.clone();
@@ -303,6 +337,7 @@ impl Registrar {
                 } else {
                     its.registered = wanted.registered
                 }
+                self.keep(device);
                 self.enter_one(device);
             }
             for (_, answer) in waiting.extract_if(.., |(its, _)| *its == fact) {

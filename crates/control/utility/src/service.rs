@@ -10,12 +10,13 @@ use anyhow::{Context, Result, ensure};
 use poletop_edge::{Watchdog, gateway, memory};
 use poletop_operator::Client;
 use poletop_sep2::tls::{Identity, Roots};
-use poletop_sep2::{Clock, Limits};
+use poletop_sep2::{Clock, Limits, Store};
 use poletop_trust::Profile;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Builder;
 
 use crate::config::Config;
+use crate::heard::READINGS;
 use crate::pool::{Pool, gateway_files};
 use crate::registrar::Registrar;
 use crate::seat::Seat;
@@ -93,13 +94,13 @@ impl Service {
         let seat = Seat::open(&config.data)?;
         let socket = bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
         let listener: TcpListener = clients.block_on(async { socket.listen(BACKLOG) })?;
-        let shared = Arc::new(Shared::new(config.clone()));
-        shared.configure(config.clone())?;
+        let (store, mut left) = Store::open(&config.data, READINGS);
+        let shared = Arc::new(Shared::new(config.clone(), store, &mut left)?);
         let data = config.data.clone();
         let mut pool = Pool::new(shared.clone(), config, (cores / 2).clamp(1, 4))?;
 
         let (registrar, requests) = mpsc::sync_channel(MOST_WAITING_ENROLMENTS);
-        let mut keepers = Registrar::new(shared.clone(), Client::new(profile), seat);
+        let mut keepers = Registrar::new(shared.clone(), Client::new(profile), seat, left);
         std::thread::Builder::new().name("registrar".into()).spawn(move || {
             let seated =
                 keepers.take_the_seat().map(|has_a_predecessor| tell.send(Event::Seated { has_a_predecessor }));
@@ -145,6 +146,7 @@ impl Service {
         drop(watchdog);
         // Clients keep the controls that they have, until those end.
         clients.shutdown_background();
+        shared.store.close();
         outcome.map(|()| pool.stop())
     }
 }

@@ -1,21 +1,26 @@
 //! What the clients' threads, the gateways' and the registrar have in common.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 
-use poletop_sep2::{Clock, Enrolment, Lfdi, Report, Server, Unsaved, Utility};
+use poletop_sep2::{Clock, Enrolment, Left, Lfdi, Report, Server, Store, Unsaved, Utility, Values};
 use tokio::sync::oneshot;
 
 use crate::config::Config;
 use crate::declared::Declared;
 use crate::directory::Directory;
+use crate::heard::Heard;
 use crate::tenure::Tenure;
 
-/// For one gateway, which takes them each second. One that is kept quiet does not.
-const MOST_WAITING_REPORTS: usize = 20_000;
+/// Of one device, whose gateway takes them each second. Only its last few bear on what it is doing.
+const MOST_WAITING_RESPONSES: usize = 16;
+/// The statuses of a response that say nothing of that.
+const RECEIVED_OR_OVER: [u8; 4] = [1, 3, 6, 7];
 
 pub struct Shared {
     pub server: Server,
+    pub store: Store,
+    pub heard: Heard,
     pub tenure: Tenure,
     pub config: Mutex<Config>,
     /// It is replaced only under the fleet's lock, so whoever holds that sees the two agree.
@@ -25,8 +30,9 @@ pub struct Shared {
     pub inboxes: Mutex<HashMap<Arc<str>, Arc<Inbox>>>,
 }
 
+/// The devices that have said something, each with the values and the status of its responses.
 /// Nothing in it wakes its gateway, whose every turn walks all its devices. See journal/sep2-at-the-clients.md.
-pub type Inbox = Mutex<Vec<(Lfdi, Report)>>;
+pub type Inbox = Mutex<HashMap<Lfdi, VecDeque<(Values, u8)>>>;
 
 pub type Request = (Enrolment, oneshot::Sender<Result<(), Unsaved>>);
 
@@ -41,11 +47,16 @@ pub fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 }
 
 impl Shared {
-    pub fn new(config: Config) -> Shared {
+    pub fn new(config: Config, store: Store, left: &mut Left) -> anyhow::Result<Shared> {
         // That clock keeps step with the calendar, as clients' do, and no step of the calendar moves it.
         let server = Server::new(Clock::new(poletop_drivers::now));
         let (directory, declared, inboxes) = Default::default();
-        Shared { server, tenure: Tenure::new(), config: Mutex::new(config), directory, declared, inboxes }
+        let (heard, tenure) = (Heard::new(store.clone(), left, server.clock()), Tenure::new());
+        let shared =
+            Shared { server, store, heard, tenure, config: Mutex::new(config.clone()), directory, declared, inboxes };
+        shared.configure(config)?;
+        shared.server.fleet().recall(shared.store.clone(), left);
+        Ok(shared)
     }
 
     pub fn configure(&self, config: Config) -> anyhow::Result<()> {
@@ -75,12 +86,20 @@ impl Utility for Reception {
 
     fn report(&self, device: Lfdi, report: Report) {
         let directory = self.shared.directory();
-        let inbox =
-            directory.by_lfdi.get(&device).and_then(|it| locked(&self.shared.inboxes).get(&it.gateway).cloned());
-        let Some(inbox) = inbox else { return };
-        let mut reports = locked(&inbox);
-        if reports.len() < MOST_WAITING_REPORTS {
-            reports.push((device, report));
+        let Some(listed) = directory.by_lfdi.get(&device) else { return };
+        let (heard, mut response) = (&self.shared.heard, None);
+        match report {
+            Report::Response { status, .. } if RECEIVED_OR_OVER.contains(&status) => return,
+            Report::Response { values, status, .. } => response = Some((values, status)),
+            Report::Form(kind, fields) => {
+                heard.note(listed, |it, moment| it.hear_form(kind, &fields, &listed.row, moment))
+            }
+            Report::Readings(all) => heard.note(listed, |it, moment| it.hear_readings(&all, &listed.row, moment)),
         }
+        let Some(inbox) = locked(&self.shared.inboxes).get(&listed.gateway).cloned() else { return };
+        let mut inbox = locked(&inbox);
+        let responses = inbox.entry(device).or_default();
+        responses.extend(response);
+        responses.drain(..responses.len().saturating_sub(MOST_WAITING_RESPONSES));
     }
 }

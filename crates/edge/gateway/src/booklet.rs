@@ -135,8 +135,8 @@ impl Fetching {
 }
 
 impl Gateway {
-    /// The rows in force, for equipment that is told of them ahead. The number changes whenever they do.
-    pub fn timetables(&self) -> (u64, impl Iterator<Item = (&DeviceName, &[Row])>) {
+    /// The rows in force, with their schedules' names, for equipment that is told of them ahead. The number changes whenever they do.
+    pub fn timetables(&self) -> (u64, impl Iterator<Item = (&DeviceName, &str, &[Row])>) {
         (self.booklet.held.digest, self.devices.timetables.all())
     }
 

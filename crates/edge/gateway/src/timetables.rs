@@ -153,8 +153,8 @@ impl Timetables {
     }
 
     /// Each timetable of a device that the booklet speaks for.
-    pub fn all(&self) -> impl Iterator<Item = (&DeviceName, &[Row])> {
-        self.all.iter().filter(|(key, _)| self.listed.contains(&key.0)).map(|(key, it)| (&key.0, &it.rows[..]))
+    pub fn all(&self) -> impl Iterator<Item = (&DeviceName, &str, &[Row])> {
+        self.all.iter().filter(|(key, _)| self.listed.contains(&key.0)).map(|(key, it)| (&key.0, &*key.1, &it.rows[..]))
     }
 
     pub fn read(&self, input: &Input) -> Option<Values> {

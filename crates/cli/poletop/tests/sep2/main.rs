@@ -103,14 +103,51 @@ fn a_large_gateway_shows_every_input_that_is_declared_and_not_read_for_as_long_a
 
 #[test]
 fn a_server_that_is_started_again_goes_on_from_the_last_readings() {
-    let (mut rig, home) = one_home(&[], 60, 300);
+    let (mut rig, mut home) = one_home(&[], 60, 300);
     home.wait_for(5_000);
-    // Its gateway has most likely yet to take this.
-    home.post(VOLTS, 253, unix_s());
-    rig.signal("sep2", Signal::SIGTERM);
-    rig.wait_for("sep2");
-    let home = home.at(rig.serve("sep2").unwrap());
-    assert_eq!(eventually(|| home.running()).export_w, 2_000);
+    for (signal, volts, export_w) in
+        [(Signal::SIGTERM, 253, 2_000), (Signal::SIGKILL, 230, 5_000), (Signal::SIGKILL, 253, 2_000)]
+    {
+        // Its gateway has most likely yet to take this.
+        home.post(VOLTS, volts, unix_s());
+        rig.signal("sep2", signal);
+        rig.wait_for("sep2");
+        home = home.at(rig.serve("sep2").unwrap());
+        home.wait_for(export_w);
+    }
+}
+
+#[test]
+fn the_readings_that_release_0_6_0_stored_are_taken_up() {
+    let (mut rig, home) = one_home(&[], 60, 300);
+    rig.kill("sep2");
+    let stored = format!(r#"{{"{}":[["voltage",{},[1.1,1.1]]]}}"#, home.lfdi.to_string().to_lowercase(), unix_s());
+    rig.write("cluster/sep2/data/gateways/f1/readings.json", &stored);
+    home.at(rig.serve("sep2").unwrap()).wait_for(2_000);
+}
+
+#[test]
+fn a_new_home_is_told_that_it_has_no_limit_only_once_its_gateway_knows_that() {
+    let (poles, [first, added, unclaimed]) = (["p1", "p2"], [(); 3].map(|()| Home::new()));
+    let mut rig = Rig::start(&poles, &format!("id,sep2\nh1,{}", first.lfdi), 300);
+    rig.write("cluster/sep2/sep2.toml", "listen = '127.0.0.1:0'\nregistration = 'out-of-band'");
+    let server = rig.serve("sep2").unwrap();
+    first.at(server).wait_for(5_000);
+    rig.write("cluster/grid/meter.csv", &format!("id,bus,gateway,sep2\nm1,b1,f1,{}\n", unclaimed.lfdi));
+    rig.write_program(
+        300,
+        "table meter(id; bus) at bus. input site(meter; kw: number) at meter optional fresh 10 min.",
+    );
+    rig.run("deploy homes.rules --grid cluster/grid --yes");
+    assert!(eventually(|| unclaimed.at(server).get("derp/1/dderc")).all("value").is_empty());
+
+    poles.into_iter().for_each(|pole| rig.kill(pole));
+    rig.output(&format!("grid put home id=h2 bus=b1 gateway=f1 sep2={} --yes --timeout 2s", added.lfdi));
+    eventually(|| added.at(server).get("/dcap"));
+    let until = unix_s() + 12;
+    while unix_s() < until {
+        assert!(added.at(server).get("derp/1/dderc").is_none_or(|it| it.all("value") == ["1500"]));
+    }
 }
 
 #[test]
@@ -272,7 +309,10 @@ fn an_aggregator_has_the_devices_that_the_grid_model_gives_it() {
     eventually(|| of(&other, h1).get("derp/1/derc?l=9").filter(|list| list.all("rampTms").contains(&"250".into())));
     assert!(of(&one, h1).ask("GET", "/dcap", "").is_err());
     rig.run(&format!("delete sep2_registered lfdi={h2}"));
-    eventually(|| of(&other, h2).get("fsa").is_none().then_some(()));
+    eventually(|| {
+        assert!(of(&other, h2).get("fsa").is_some(), "a client that cannot find its device forgets its default");
+        rig.says("facts sep2_registered").contains(&h2.to_string()).then_some(())
+    });
 }
 
 #[test]
@@ -295,6 +335,12 @@ fn a_schedule_is_published_ahead_only_where_it_tightens_the_default() {
         Some(Vec::from_iter(ahead().map(|it| (it.start, it.end, it.export_w)))).filter(|it| !it.is_empty())
     });
     assert_eq!(found, [(tight, tight + 600, 700)]);
+    // Its rows outlast it.
+    rig.write_program(300, "");
+    rig.run("deploy homes.rules --yes");
+    eventually(|| (ahead().count() == 0).then_some(()));
+    rig.run("rollback --yes");
+    eventually(|| (ahead().count() > 0).then_some(()));
     rig.output("stop --reason test");
     home.wait_for(0);
     assert_eq!(ahead().count(), 0);

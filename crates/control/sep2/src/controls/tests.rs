@@ -341,7 +341,7 @@ fn a_page_of_one_has_each_row_that_is_in_force_after_a_lease_has_ended_early() {
         let (mut client, rng) = (Client::new(habits), &mut fastrand::Rng::with_seed(0));
         let setpoint = |lease| Setpoint { version: 1, failsafe: 500, lease };
         server.write(OUTPUTS[0], setpoint(Some(Lease { value: 1291, expires: BEGIN + 3600 }))).unwrap();
-        let rows = [(BEGIN + 1, BEGIN + 20, 106), (BEGIN + 20, BEGIN + 40, 50)];
+        let rows = [(BEGIN, BEGIN + 20, 106), (BEGIN + 20, BEGIN + 40, 50)];
         let row = |(start, end, watts)| Period { start, end, stagger_s, values: [(OUTPUTS[0], watts)].into() };
         server.poll(BEGIN, &terms);
         server.set_schedule(rows.map(row).into()).unwrap();
@@ -355,7 +355,7 @@ fn a_page_of_one_has_each_row_that_is_in_force_after_a_lease_has_ended_early() {
                 server.poll(now, &terms);
                 client.read(&mut server, now, rng);
                 assert_eq!(client.values(now)[&OUTPUTS[0]], watts, "at {now}: {:?}", server.listed());
-                assert!(server.last_created <= from, "a row is published again only once");
+                assert!(server.told.last_created <= from, "a row is published again only once");
             }
         }
     }
@@ -369,8 +369,8 @@ fn a_client_that_never_responds_has_a_bounded_list() {
         writer.write(&mut server, OUTPUTS[0], now + 3600);
         server.poll(now, &terms);
     }
-    assert_eq!((server.listed.len(), server.past.len()), (MOST_WITHDRAWN + 1, MOST_PAST));
-    assert_eq!(server.listed[0].period.values[&OUTPUTS[0]], 1000);
+    assert_eq!((server.listed().len(), server.past.len()), (MOST_WITHDRAWN + 1, MOST_PAST));
+    assert_eq!(server.listed()[0].period.values[&OUTPUTS[0]], 1000);
 }
 
 #[test]
@@ -444,8 +444,75 @@ proptest! {
                 prop_assert!(now < ends[nth as usize], "{values:?} at {now}");
             }
             let row = rows.iter().find(|row| (row.start..row.end).contains(&now));
-            let is_free = row.is_none() || row.is_some_and(|row| row.start <= polled) && values[&OUTPUTS[0]] >= 5000;
+            let is_leased = server.told.granted.last().is_some_and(|it| now < it.end);
+            prop_assert!(!is_leased || row.is_some() || values[&OUTPUTS[0]] >= 5000, "a lease is lost between rows at {now}");
+            let is_free = row.is_none() || row.is_some_and(|row| row.start + 2 <= polled) && values[&OUTPUTS[0]] >= 5000;
             prop_assert_eq!(values[&OUTPUTS[0]] != 1000, is_free, "{:?} at {}", values, now);
         }
     }
+}
+
+/// Both outputs fall to 3,000 and are leased at 5,000, for so long. Gives what a client that polls once has, so long after.
+fn after_one_poll<const N: usize>(leases_s: [i64; 2], rows: &[(i64, i64, u16)], times: [i64; N]) -> [[u32; 2]; N] {
+    let habits = Habits {
+        clock_ahead_s: 0,
+        heeds_superseded: true,
+        takes_absence_for_cancelling: true,
+        responds: true,
+        page: 9,
+    };
+    let (mut server, mut client) = (Controls::withheld(Lfdi([1; 20]), Told::default()), Client::new(habits));
+    for (output, lease_s) in OUTPUTS.into_iter().zip(leases_s) {
+        let lease = Some(Lease { value: 5000, expires: BEGIN + lease_s });
+        server.write(output, Setpoint { version: 1, failsafe: 3000, lease }).unwrap();
+    }
+    let values = Values::from_iter(OUTPUTS.into_iter().zip([1000, 3000]));
+    let row = |&(start, end, stagger_s): &_| Period {
+        start: BEGIN + start,
+        end: BEGIN + end,
+        stagger_s,
+        values: values.clone(),
+    };
+    server.set_schedule(rows.iter().map(row).collect()).unwrap();
+    server.publish();
+    server.poll(BEGIN, &terms(60, 0, 0));
+    client.read(&mut server, BEGIN, &mut fastrand::Rng::with_seed(0));
+    times.map(|after| OUTPUTS.map(|output| client.values(BEGIN + after)[&output]))
+}
+
+#[test]
+fn a_lease_goes_on_after_a_row_and_until_a_staggered_one_begins() {
+    let (leased, row) = ([5000; 2], [1000, 5000]);
+    assert_eq!(
+        after_one_poll([900; 2], &[(10, 20, 0)], [9, 10, 20, 899, 900]),
+        [leased, row, leased, leased, [3000; 2]]
+    );
+    let staggered = after_one_poll([900; 2], &[(10, 100, 30)], std::array::from_fn::<_, 100, _>(|after| after as i64));
+    assert!(staggered[..70].is_sorted_by_key(|it| *it == row) && staggered.iter().all(|it| [leased, row].contains(it)));
+    assert_eq!([40, 69, 70].map(|after| staggered[after]), [row, row, leased]);
+}
+
+#[test]
+fn a_row_holds_until_the_rules_have_had_time_to_answer_it_and_for_an_output_with_no_lease() {
+    assert_eq!([0, -1, -2].map(|start| after_one_poll([900; 2], &[(start, 50, 0)], [0])[0][0]), [1000, 1000, 5000]);
+    assert_eq!(after_one_poll([0, 900], &[(-30, 50, 0)], [0, 50]), [[1000, 5000], [3000, 5000]]);
+}
+
+#[test]
+fn a_lease_that_is_running_out_is_kept_to_its_end_and_costs_no_other() {
+    assert_eq!(after_one_poll([20, 900], &[], [0, 19, 20, 899]), [[5000; 2], [5000; 2], [3000, 5000], [3000, 5000]]);
+}
+
+#[test]
+fn a_control_that_is_looser_than_the_default_asks_only_for_a_receipt_which_stands_for_its_start() {
+    let (terms, mut server) = (terms(60, 5, 768), Controls::default());
+    let mut responses = Vec::new();
+    for (now, value) in (BEGIN..).zip([5000, 4000, 0]) {
+        let lease = Some(Lease { value, expires: now + 900 });
+        server.write(OUTPUTS[0], Setpoint { version: 1, failsafe: 1500, lease }).unwrap();
+        server.poll(now, &terms);
+        let Control { id, asks_only_for_a_receipt, .. } = server.listed()[0];
+        responses.push((asks_only_for_a_receipt, server.respond(id, RECEIVED).unwrap().1, server.listed().len()));
+    }
+    assert_eq!(responses, [(true, STARTED, 1), (true, STARTED, 1), (false, RECEIVED, 1)]);
 }

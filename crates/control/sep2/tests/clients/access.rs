@@ -91,6 +91,39 @@ fn a_device_that_is_given_to_another_aggregator_leaves_the_first() {
 }
 
 #[test]
+fn an_aggregator_that_loses_a_device_that_it_has_read_keeps_only_the_default_and_can_post_nothing() {
+    let rig = Rig::new();
+    let ([(first, old), (second, new)], site) = ([(); 2].map(|()| rig.admit(Role::Aggregator)), Lfdi([1; 20]));
+    let (mut first, mut second) = (rig.connect(&first), rig.connect(&second));
+    let write = |version, failsafe| {
+        let lease = Some(Lease { value: 6_000, expires: rig.clock.now() + 300 });
+        rig.server.fleet().write(site, Output::ExportLimit, Setpoint { version, failsafe, lease }).unwrap();
+    };
+    let read = |client: &mut Client, part, field| client.get(&format!("/edev/{site}/derp/1/{part}?l=9")).all(field);
+    rig.server.fleet().put(device(site, old)).unwrap();
+    write(1, 2_500);
+    assert_eq!(read(&mut first, "derc", "currentStatus"), ["1"]);
+    rig.server.fleet().put(device(site, new)).unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+
+    assert_eq!([&mut first, &mut second].map(|it| read(it, "derc", "currentStatus")), [["2"], ["1"]]);
+    assert_eq!(read(&mut first, "dderc", "value"), ["2500"]);
+    write(2, 0);
+    rig.server.fleet().remove(site);
+    assert_eq!([&mut first, &mut second].map(|it| read(it, "dderc", "value")), [["0"]; 2]);
+    assert_eq!(first.get("/edev").all("lFDI"), [site.to_string()]);
+    assert_eq!(first.ask("POST", "/mup", &sound_body(site, "/mup")).status, 403);
+}
+
+#[test]
+fn two_devices_can_have_meters_of_one_name() {
+    let rig = Rig::new();
+    for (mut client, lfdi) in [rig.inverter(), rig.inverter()] {
+        assert_eq!(client.ask("POST", "/mup", &sound_body(lfdi, "/mup")).status, 201);
+    }
+}
+
+#[test]
 fn a_direct_client_can_be_given_no_other_device() {
     let rig = Rig::new();
     let ((_, direct), (_, aggregator), site) = (rig.admit(Role::Direct), rig.admit(Role::Aggregator), Lfdi([1; 20]));

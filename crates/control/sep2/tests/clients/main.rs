@@ -3,5 +3,6 @@
 mod abuse;
 mod access;
 mod resources;
+mod restarts;
 mod rig;
 mod subscriptions;

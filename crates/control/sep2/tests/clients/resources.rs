@@ -166,11 +166,11 @@ fn a_reading_says_which_phases_are_declared_and_one_of_a_set_is_dated_by_its_num
 fn a_client_that_keeps_choosing_new_mrids_keeps_its_latest_points() {
     let rig = Rig::new();
     let (mut client, lfdi) = rig.inverter();
-    for nth in 10..30 {
+    for nth in 10..90 {
         let point = sound_body(lfdi, "/mup").replace("<mRID>0", &format!("<mRID>{nth}0"));
         assert_eq!(client.ask("POST", "/mup", &point).status, 201);
     }
-    assert_eq!(client.get("/mup?l=99").all("mRID"), Vec::from_iter((22..30).rev().map(|nth| format!("{nth}01"))));
+    assert_eq!(client.get("/mup?l=99").all("mRID"), Vec::from_iter((26..90).rev().map(|nth| format!("{nth}01"))));
 }
 
 #[test]

@@ -62,10 +62,15 @@ impl Rig {
     }
 
     pub fn with(limits: Limits) -> Rig {
+        Rig::prepared(limits, |_| {})
+    }
+
+    pub fn prepared(limits: Limits, prepare: impl FnOnce(&mut Fleet)) -> Rig {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let (address, clock) = (listener.local_addr().unwrap(), Clock::new(|| read(ClockId::Monotonic)));
         let (server, (save, saves), (report, reports)) = (Server::new(clock), mpsc::channel(), mpsc::channel());
+        prepare(&mut server.fleet());
         runtime.spawn(server.clone().serve(listener, identity(), limits, Channels(save, report)));
         Rig { runtime, server, clock, address, saves, reports }
     }

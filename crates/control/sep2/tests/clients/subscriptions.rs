@@ -166,3 +166,16 @@ fn a_subscription_that_its_receiver_disowns_is_ended() {
     let as_often_as_controls = format!(r#"pollRate="{}""#, device(HOME, it.own).terms.poll_s);
     assert!(list.contains(r#"all="0""#) && list.contains(&as_often_as_controls), "{list}");
 }
+
+#[test]
+fn a_list_of_devices_or_assignments_is_notified_only_when_it_has_changed() {
+    let mut it = Subscribed::new(Identity::clone, Roots::default());
+    let origin = it.origin.clone();
+    for resource in ["/edev".to_owned(), format!("/edev/{HOME}/fsa")] {
+        assert_eq!(it.subscribe_at(&resource, &origin).status, 201);
+    }
+    it.write(1, 3_000);
+    assert!(it.notifications.recv_timeout(Duration::from_secs(1)).is_err());
+    it.rig.server.fleet().put(device(Lfdi([8; 20]), it.own)).unwrap();
+    assert_eq!(it.next().unwrap().all("subscribedResource"), ["/edev"]);
+}

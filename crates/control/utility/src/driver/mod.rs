@@ -1,10 +1,8 @@
 //! One gateway's driver. It decides nothing: writes become the fleet's setpoints, and clients' reports become samples and evidence.
 
 mod ahead;
-mod memory;
 mod port;
 mod rooftop;
-mod telemetry;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -15,10 +13,9 @@ use poletop_edge::now;
 use poletop_gateway::{Action, Gateway, Instant, Write};
 use poletop_number::Number;
 use poletop_plan::write::OwnTimer;
-use poletop_plan::{Assignment, DeviceName, Revision};
+use poletop_plan::{Assignment, DeviceName, ProgramName, Revision};
 use poletop_sep2::{Clock, Time};
 
-pub use self::memory::Memory;
 use self::rooftop::Rooftop;
 use crate::declared::Declared;
 use crate::directory::Directory;
@@ -45,7 +42,6 @@ pub struct Rooftops {
     /// The number of the last period in which it had the leases renewed.
     renewed: i64,
     ahead: ahead::Published,
-    memory: Memory,
 }
 
 /// What the assignment has to do with each device.
@@ -53,26 +49,26 @@ pub struct Rooftops {
 struct Work {
     revision: Option<Revision>,
     inputs: HashSet<(DeviceName, Arc<str>)>,
-    outputs: HashMap<DeviceName, Vec<Arc<str>>>,
+    outputs: HashMap<DeviceName, Vec<(ProgramName, Arc<str>)>>,
     dropped: HashMap<DeviceName, Vec<(Arc<str>, Number)>>,
     shortest_lease: Option<Duration>,
 }
 
 /// One moment, on the gateway's clock and by the server's Time.
 #[derive(Clone, Copy)]
-struct Moment {
-    instant: Instant,
-    since_1970: Duration,
+pub struct Moment {
+    pub instant: Instant,
+    pub since_1970: Duration,
 }
 
 impl Moment {
-    fn now(clock: Clock) -> Moment {
+    pub fn now(clock: Clock) -> Moment {
         // In this order, a pause between the two makes leases end sooner.
         let since_1970 = clock.exact();
         Moment { instant: now(), since_1970 }
     }
 
-    fn time(self) -> Time {
+    pub fn time(self) -> Time {
         self.since_1970.as_secs() as Time
     }
 
@@ -82,7 +78,7 @@ impl Moment {
     }
 
     /// One that is yet to come is now.
-    fn instant_of(self, time: Time) -> Instant {
+    pub fn instant_of(self, time: Time) -> Instant {
         self.instant - self.since_1970.saturating_sub(Duration::from_secs(time.max(0) as u64))
     }
 }
@@ -93,7 +89,10 @@ impl Work {
         for duty in &assignment.duties {
             work.inputs.extend(duty.inputs.iter().map(|it| (it.device.clone(), it.known_name().clone())));
             for output in duty.outputs.iter().filter(|it| it.kind.failsafe().is_some()) {
-                work.outputs.entry(output.device.clone()).or_default().push(output.name.clone());
+                work.outputs
+                    .entry(output.device.clone())
+                    .or_default()
+                    .push((duty.program.clone(), output.name.clone()));
                 work.shortest_lease = Some(duty.timing.lease().min(work.shortest_lease.unwrap_or(Duration::MAX)));
             }
         }
@@ -106,7 +105,7 @@ impl Work {
 }
 
 impl Rooftops {
-    pub fn new(shared: Arc<Shared>, name: Arc<str>, waker: Arc<Waker>, memory: Memory) -> Rooftops {
+    pub fn new(shared: Arc<Shared>, name: Arc<str>, waker: Arc<Waker>) -> Rooftops {
         Rooftops {
             shared,
             canvass: Canvass::new(name.clone()),
@@ -121,7 +120,6 @@ impl Rooftops {
             work: Work::default(),
             renewed: 0,
             ahead: ahead::Published::default(),
-            memory,
         }
     }
 
@@ -152,13 +150,13 @@ impl Rooftops {
         }
     }
 
-    pub fn take_reports(&mut self, gateway: &mut Gateway) {
+    fn take_reports(&mut self, gateway: &mut Gateway) {
         let reports = std::mem::take(&mut *locked(&self.inbox));
         self.follow_the_directory(self.shared.directory(), gateway);
         let moment = Moment::now(self.shared.server.clock());
-        for (device, report) in reports {
+        for (device, responses) in reports {
             if let Some(rooftop) = self.directory.by_lfdi.get(&device).and_then(|it| self.devices.get_mut(&it.name)) {
-                rooftop.hear(report, moment);
+                rooftop.hear(responses, self.shared.heard.of(device), moment);
                 rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
             }
         }
@@ -174,12 +172,11 @@ impl Rooftops {
             }
             gateway.handle_own_timer(listed.name.clone(), Some(OwnTimer::default()));
         }
-        let (mut left, moment) = (std::mem::take(&mut self.memory.left), Moment::now(self.shared.server.clock()));
         for (name, rooftop) in &mut self.devices {
-            if rooftop.follow(directory.by_name.get(name), now()) {
+            if rooftop.follow(directory.by_name.get(name), &self.shared.heard, now()) {
                 self.changed.insert(name.clone());
+                rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
             }
-            rooftop.recall(&mut left, moment);
         }
         self.devices.retain(|name, it| it.has_outputs() || directory.gives(&self.name, name));
         self.directory = directory;
@@ -188,18 +185,19 @@ impl Rooftops {
     fn follow_the_assignment(&mut self, gateway: &mut Gateway) {
         if let Some(assignment) = gateway.assignment().filter(|it| Some(it.revision) != self.work.revision) {
             self.work = Work::of(assignment);
-            self.offer_samples_anew(gateway);
+            self.follow_the_programs(gateway);
         }
     }
 
     fn follow_the_declarations(&mut self, gateway: &mut Gateway) {
         let declared = locked(&self.shared.declared).clone();
         if std::mem::replace(&mut self.declared, declared) != self.declared {
-            self.offer_samples_anew(gateway);
+            self.follow_the_programs(gateway);
         }
     }
 
-    fn offer_samples_anew(&mut self, gateway: &mut Gateway) {
+    fn follow_the_programs(&mut self, gateway: &mut Gateway) {
+        self.ahead = ahead::Published::default();
         let wanted = (&self.work.inputs, &*self.declared);
         self.devices.values_mut().for_each(|it| it.offer_samples(wanted, true, gateway));
     }
@@ -207,18 +205,21 @@ impl Rooftops {
     fn publish(&mut self, gateway: &mut Gateway) {
         let (shared, has_its_overrides) = (self.shared.clone(), gateway.has_its_overrides());
         let ahead_s = locked(&shared.config).ahead_s;
+        self.follow_the_declarations(gateway);
         let mut fleet = shared.server.fleet();
         self.follow_the_directory(shared.directory(), gateway);
         let (moment, changed) = (Moment::now(shared.server.clock()), std::mem::take(&mut self.changed));
-        let rows = ahead::rows_of(gateway, &changed);
+        let claims = |device: &DeviceName| self.work.outputs.get(device).filter(|_| changed.contains(device));
+        let rows = ahead::columns_of(gateway, &self.declared, |device| claims(device).map(Vec::as_slice));
         let mut has_made_good = None;
         for name in &changed {
             let Some(rooftop) = self.devices.get_mut(name) else { continue };
             let is_known = |rooftop: &Rooftop, has_made_good: &mut Option<bool>| match self.work.outputs.get(name) {
-                Some(outputs) => outputs.iter().all(|output| rooftop.has_written(output)),
+                Some(outputs) => outputs.iter().all(|(_, output)| rooftop.has_written(output)),
+                // Only a permit that names it says that the assignment is not from before it came.
                 None => {
                     moment.instant - rooftop.listed_since >= DELIVERY
-                        && self.directory.gives(&self.name, name)
+                        && gateway.is_permitted(name)
                         && *has_made_good.get_or_insert_with(|| gateway.has_made_good_its_last_start())
                 }
             };
@@ -254,7 +255,7 @@ impl Rooftops {
         self.changed.insert(device.clone());
         self.devices.entry(device.clone()).or_insert_with(|| {
             let mut rooftop = Rooftop::new(device.clone(), now());
-            rooftop.follow(self.directory.by_name.get(device), now());
+            rooftop.follow(self.directory.by_name.get(device), &self.shared.heard, now());
             rooftop
         })
     }
@@ -287,21 +288,25 @@ impl Driver for Rooftops {
         self.canvass.ask(&self.shared.tenure, gateway, !self.devices.is_empty(), now());
         self.renew_leases(gateway);
         let (moment, ahead_s) = (Moment::now(self.shared.server.clock()), locked(&self.shared.config).ahead_s);
-        self.memory.save_if_due(moment.instant, || self.devices.values().filter_map(Rooftop::to_store).collect());
         let are_rows_due = self.ahead.is_due(gateway, ahead_s, moment.time());
         let fleet = self.shared.server.fleet();
         self.devices.values_mut().for_each(|rooftop| rooftop.look_at(&fleet));
         drop(fleet);
         for (name, rooftop) in &mut self.devices {
             rooftop.report(&self.work.inputs, gateway, moment);
+            if rooftop.date_its_settings(moment) {
+                rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
+            }
             if are_rows_due || !rooftop.is_published {
                 self.changed.insert(name.clone());
             }
         }
-    }
-
-    fn flush(&self) {
-        self.memory.save_at_the_end(&self.devices.values().filter_map(Rooftop::to_store).collect());
+        let lacks_a_permit = |(name, it): (&DeviceName, &Rooftop)| {
+            let has_waited = !it.is_published && moment.instant - it.listed_since >= DELIVERY;
+            has_waited && self.directory.gives(&self.name, name) && !gateway.is_permitted(name)
+        };
+        let is_wanted = self.devices.iter().any(lacks_a_permit);
+        gateway.want_a_permit(is_wanted);
     }
 
     fn failing_outputs(&self) -> usize {

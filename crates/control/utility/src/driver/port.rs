@@ -15,7 +15,7 @@ use poletop_plan::vocabulary::{EXPORT_LIMIT, LIMIT};
 use poletop_sep2::{Lease, Output, Setpoint, Time, Values};
 
 use super::Moment;
-use super::telemetry::{Flow, Telemetry};
+use crate::telemetry::{Flow, Telemetry};
 
 const OUTPUTS: [(&str, Output); 6] = [
     (LIMIT, Output::GenerationLimit),

@@ -1,22 +1,22 @@
 //! All that a driver knows of one device.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_gateway::{Gateway, Instant};
 use poletop_number::Number;
 use poletop_plan::DeviceName;
-use poletop_plan::schedule::Row;
 use poletop_plan::vocabulary::VOLTAGE;
 use poletop_protocol::report::{Trouble, TroubleKind};
-use poletop_sep2::{Fleet, Lfdi, Report, Time};
+use poletop_sep2::{Fleet, Time, Values};
 
 use super::port::{Contact, Port};
-use super::telemetry::{Stored, Telemetry};
 use super::{Moment, ahead};
 use crate::declared::Declared;
 use crate::directory::Listed;
+use crate::heard::Heard;
+use crate::telemetry::{RATING, Telemetry};
 
 type Inputs = HashSet<(DeviceName, Arc<str>)>;
 
@@ -28,10 +28,14 @@ pub struct Rooftop {
     /// Whether its client may read its controls.
     pub is_published: bool,
     ports: Vec<Port>,
-    telemetry: Telemetry,
+    telemetry: Arc<Telemetry>,
+    /// When each input's sample arrived, of those that the gateway has been given.
+    offered: Vec<(Arc<str>, Instant)>,
     /// Since when it has been seen to be registered, and its last poll.
     registered: Option<Instant>,
     polled: Option<Time>,
+    /// A client puts its settings when they change, so they held at this poll.
+    settled: Instant,
     told: Option<&'static str>,
 }
 
@@ -43,18 +47,22 @@ impl Rooftop {
             listed_since: now,
             is_published: false,
             ports: Vec::new(),
-            telemetry: Telemetry::default(),
+            telemetry: Arc::default(),
+            offered: Vec::new(),
             registered: None,
             polled: None,
+            settled: Instant::LONG_AGO,
             told: None,
         }
     }
 
-    /// Says whether its row has changed. With another LFDI it is other equipment, which has yet to say anything.
-    pub fn follow(&mut self, listed: Option<&Arc<Listed>>, now: Instant) -> bool {
+    /// Says whether its row has changed. With another LFDI it is other equipment.
+    pub fn follow(&mut self, listed: Option<&Arc<Listed>>, heard: &Heard, now: Instant) -> bool {
         let old = std::mem::replace(&mut self.listed, listed.cloned());
         if old.as_ref().map(|it| it.lfdi()) != listed.map(|it| it.lfdi()) {
-            (self.listed_since, self.telemetry, self.registered, self.polled) = (now, Telemetry::default(), None, None);
+            (self.listed_since, self.registered, self.polled, self.settled) = (now, None, None, Instant::LONG_AGO);
+            self.telemetry = listed.map(|it| heard.of(it.lfdi())).unwrap_or_default();
+            self.offered.clear();
             self.ports.iter_mut().for_each(Port::forget_the_device);
         }
         // The fleet may have dropped it and taken it again between two looks.
@@ -89,13 +97,13 @@ impl Rooftop {
         self.is_published = true;
     }
 
-    pub fn publish(&self, fleet: &mut Fleet, (rows, ahead_s): (&[&[Row]], u32), moment: Moment) {
+    pub fn publish(&self, fleet: &mut Fleet, (rows, ahead_s): (&[ahead::Column], u32), moment: Moment) {
         let Some(listed) = self.listed.as_ref().filter(|_| self.is_published) else { return };
         let device = listed.lfdi();
         // Only a later gateway's write can be in the way, or none at all for an output that was dropped.
         let setpoints = self.ports.iter().filter_map(|port| port.setpoint(moment));
         setpoints.for_each(|(output, setpoint)| drop(fleet.write(device, output, setpoint)));
-        let periods = ahead::periods(&self.ports, rows, (moment.time(), ahead_s), listed.row.stagger_s);
+        let periods = ahead::periods(&self.ports, rows, (moment.time(), ahead_s), listed);
         if let Err(refused) = fleet.publish(device).and_then(|()| fleet.schedule(device, periods)) {
             tracing::error!("{}: {refused}", self.name);
         }
@@ -108,28 +116,18 @@ impl Rooftop {
         Some((lease.saturating_sub(3 * poll + 2 * error) / 2).max((poll / 2).saturating_sub(second)).max(second))
     }
 
-    pub fn hear(&mut self, report: Report, moment: Moment) {
+    pub fn hear(
+        &mut self,
+        responses: impl IntoIterator<Item = (Values, u8)>,
+        telemetry: Arc<Telemetry>,
+        moment: Moment,
+    ) {
         let Some(listed) = &self.listed else { return };
-        match report {
-            Report::Response { values, status, .. } => {
-                self.ports.iter_mut().for_each(|port| port.hear_response(&values, status, moment.time()));
-            }
-            Report::Form(kind, fields) => self.telemetry.hear_form(kind, &fields, &listed.row, moment),
-            Report::Readings(readings) => {
-                self.telemetry.hear_readings(&readings, &listed.row, moment);
-                self.ports.iter_mut().for_each(|port| port.hear_telemetry(&self.telemetry, &listed.row));
-            }
+        for (values, status) in responses {
+            self.ports.iter_mut().for_each(|port| port.hear_response(&values, status, moment.time()));
         }
-    }
-
-    pub fn to_store(&self) -> Option<(Lfdi, Vec<Stored>)> {
-        Some((self.listed.as_ref()?.lfdi(), self.telemetry.to_store()))
-    }
-
-    pub fn recall(&mut self, left: &mut HashMap<Lfdi, Vec<Stored>>, moment: Moment) {
-        if let Some((listed, stored)) = self.listed.as_ref().and_then(|it| Some((it, left.remove(&it.lfdi())?))) {
-            self.telemetry.recall(stored, &listed.row, moment);
-        }
+        self.telemetry = telemetry;
+        self.ports.iter_mut().for_each(|port| port.hear_telemetry(&self.telemetry, &listed.row));
     }
 
     /// Gives the gateway each new sample that anyone can ask for. If the programs `have_changed`, so may the lives of the others.
@@ -137,16 +135,28 @@ impl Rooftop {
         let Some(row) = self.listed.as_ref().map(|it| &it.row) else { return };
         // An average is a whole period old when it comes, and the next may be half a period late.
         let oldest = Duration::from_secs((row.post_s * 5 / 2 + 2 * row.clock_error_s + 1).into());
-        for sample in self.telemetry.samples.iter_mut().filter(|it| have_changed || !it.is_offered) {
-            let name = (self.name.clone(), sample.input.name.clone());
+        for sample in &self.telemetry.samples {
+            let held = if *sample.input.name == *RATING { self.settled } else { Instant::LONG_AGO };
+            let own = (sample.input.name.clone(), sample.arrived.max(held));
+            let (name, is_new) = ((self.name.clone(), own.0.clone()), !self.offered.contains(&own));
             // An assignment can come before the keepers' word of its program.
-            if let Some(fresh) = declared.fresh(&name.1).or_else(|| read.contains(&name).then_some(oldest))
+            if (have_changed || is_new)
+                && let Some(fresh) = declared.fresh(&name.1).or_else(|| read.contains(&name).then_some(oldest))
                 && let Some(sensor) = gateway.slow_sensor(&name, &sample.input.columns, oldest.max(fresh))
-                && !std::mem::replace(&mut sample.is_offered, true)
+                && is_new
             {
-                gateway.handle_sample_within(sensor, sample.taken..=sample.arrived, &sample.values);
+                gateway.handle_sample_within(sensor, sample.taken.max(held)..=own.1, &sample.values);
+                self.offered.retain(|(input, _)| *input != own.0);
+                self.offered.push(own);
             }
         }
+    }
+
+    /// Says whether its settings have a new date. They get one as often as it posts.
+    pub fn date_its_settings(&mut self, moment: Moment) -> bool {
+        let Some((listed, polled)) = self.listed.as_ref().zip(self.polled) else { return false };
+        let due = self.settled + Duration::from_secs(listed.row.post_s.into());
+        Some(moment.instant_of(polled)).filter(|&polled| due <= polled).map(|polled| self.settled = polled).is_some()
     }
 
     pub fn look_at(&mut self, fleet: &Fleet) {

@@ -22,6 +22,16 @@ impl Gateway {
         knows_its_outputs && !self.devices.outputs.ports().iter().any(Port::awaits_a_write)
     }
 
+    /// Whether its latest permit of this start names the device.
+    pub fn is_permitted(&self, device: &DeviceName) -> bool {
+        self.permits.rights.names(device)
+    }
+
+    /// While this is so, it asks for a permit with other terms, though its assignment needs none.
+    pub fn want_a_permit(&mut self, is_wanted: bool) {
+        self.permits.is_wanted = is_wanted;
+    }
+
     /// Whether it has a permit of this start, and every override that was in force by then.
     pub fn has_its_overrides(&self) -> bool {
         self.permits.has_one() && !self.overrides.is_behind_its_permit()

@@ -51,6 +51,8 @@ pub struct Permits {
     hosts_known: Revision,
     pub rights: Rights,
     pub letting_go: LettingGo,
+    /// Its driver has a device that no permit has named.
+    is_wanted: bool,
     summons: Summons,
     pub doubt: Doubt,
     pub witness: Witness,
@@ -80,6 +82,7 @@ impl Permits {
             hosts_known: Revision(0),
             rights: Rights::new(now, saved),
             letting_go: LettingGo::default(),
+            is_wanted: false,
             summons: Summons::NONE,
             doubt: Doubt::new(now),
             witness: Witness::default(),
@@ -260,6 +263,7 @@ impl Permits {
             None => !out.disk.saved().owed.is_empty() || own.is_some() && out.now - self.started >= LEISURE,
             Some(latest) => latest.has_a_command_in_doubt,
         };
-        is_due || self.rights.lacks_a_device() || self.summons.is_asking(out.now) || self.letting_go.is_under_way()
+        let lacks_a_device = self.is_wanted || self.rights.lacks_a_device();
+        is_due || lacks_a_device || self.summons.is_asking(out.now) || self.letting_go.is_under_way()
     }
 }

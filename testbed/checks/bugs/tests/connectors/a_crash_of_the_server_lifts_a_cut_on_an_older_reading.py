@@ -21,6 +21,10 @@ export_limit(H, 0) if voltage(H, V), V > 1.1.
 """
 
 
+def stores(cluster):
+    return [it for name in ("readings.json", "clients.sqlite*") for it in cluster.root.glob(f"cluster/sep2/data/**/{name}")]
+
+
 def story(poletop):
     cluster = Utility(poletop, {"h1": {"poll_s": 60, "post_s": 300}})
     cluster.deploy(PROGRAM)
@@ -28,7 +32,7 @@ def story(poletop):
     client = Client(cluster, "h1")
     client.post(29, 240)
     needs(lambda: client.polled() == 5000, "the limit", gap=1)
-    needs(lambda: list(cluster.root.glob("cluster/sep2/data/**/readings.json")), "the save", 70, 0.5)
+    needs(lambda: any(b"voltage" in it.read_bytes() for it in stores(cluster)), "the save", 70, 0.5)
     client.post(29, 270)
     needs(lambda: client.polled() == 0, "the cut", gap=1)
     time.sleep(10)

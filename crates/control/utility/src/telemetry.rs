@@ -1,26 +1,37 @@
 //! Makes samples of what one device posts. Each is as old as the device says, and its clock's error.
 
+mod forms;
+mod meter;
+mod trouble;
+
 use std::sync::{Arc, LazyLock};
 
 use poletop_gateway::Instant;
 use poletop_language::Sep2Row;
 use poletop_number::Number;
 use poletop_plan::vocabulary::{AVAILABLE_KW, KW, LOWEST_PU, POWER, PU, VOLTAGE};
-use poletop_sep2::{Field, Fields, FormKind, Output, Reading, Time};
+use poletop_sep2::{Output, Reading, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Moment;
+use self::meter::{AVERAGE, HERTZ, MAXIMUM, Meter, Unusable, VARS, VOLTS, WATTS};
+use self::trouble::{Ignored, Source};
+use crate::driver::Moment;
 
 const SITE: &str = "site";
-const RATING: &str = "rating";
+pub const RATING: &str = "rating";
+/// A flow of so many kW is more than an inverter takes as it stands by.
+const SIGNIFICANT_KW: f64 = 0.2;
+/// In per unit.
+const CREDIBLE: std::ops::Range<f64> = 0.7..1.5;
 
 static INPUTS: LazyLock<Vec<Input>> = LazyLock::new(|| {
-    let all: [(&str, &[&str]); 12] = [
+    let all: [(&str, &[&str]); 13] = [
         (POWER, &[KW]),
         (POWER, &[KW, AVAILABLE_KW]),
         (SITE, &[KW]),
         ("vars", &["kvar"]),
         ("site_vars", &["kvar"]),
+        (VOLTAGE, &[PU]),
         (VOLTAGE, &[PU, LOWEST_PU]),
         ("frequency", &["hz"]),
         ("connected", &["on"]),
@@ -33,74 +44,63 @@ static INPUTS: LazyLock<Vec<Input>> = LazyLock::new(|| {
         .into()
 });
 
-/// The standard's codes: of units, of qualifiers, of flows and of phases.
-const VOLTS: u8 = 29;
-const HERTZ: u8 = 33;
-const WATTS: u8 = 38;
-const VARS: u8 = 63;
-const UNQUALIFIED_AVERAGE_OR_NORMAL: [u8; 3] = [0, AVERAGE, 12];
-const AVERAGE: u8 = 2;
-const MAXIMUM: u8 = 8;
-const REVERSE: u8 = 19;
-const ALL_PHASES: [u8; 3] = [0, 224, 225];
-/// The bits of a reading's quality by which it is edited, estimated, interpolated, questionable or a forecast.
-const NOT_MEASURED: u16 = 0x02 | 0x04 | 0x08 | 0x10 | 0x40;
-
 pub struct Input {
     pub name: Arc<str>,
     pub columns: Arc<[Arc<str>]>,
 }
 
-#[derive(Default)]
+/// The disk has it as it is, with its samples apart.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Telemetry {
     /// The newest of each meter.
     measured: Vec<Measured>,
     /// How many kW more it could have produced, and when.
     reserve: Option<(f64, Time)>,
     /// The newest of each input.
+    #[serde(skip)]
     pub samples: Vec<Sample>,
+    /// The time of its last status, and when that was last known to hold.
+    status: Option<(Time, Time)>,
+    /// The least and the most kW that have flowed forward through its own meters.
+    extremes: (f64, f64),
+    has_storage: bool,
+    is_a_hybrid: bool,
     /// The controls that its capability leaves out, and those that its settings do.
     lacked: [Vec<Output>; 2],
-    /// Why its last post was not believed.
+    #[serde(skip)]
+    ignored: Vec<Ignored>,
+    /// Why some of what it posts does not count.
+    #[serde(skip)]
     pub trouble: Option<&'static str>,
 }
 
+#[derive(Clone)]
 pub struct Sample {
     pub input: &'static Input,
     pub values: Vec<Number>,
     start: Time,
     pub taken: Instant,
     pub arrived: Instant,
-    pub is_offered: bool,
 }
 
 /// A sample as the disk has it: its input, when its period began, and its values.
 #[derive(Serialize, Deserialize)]
 pub struct Stored(String, Time, Vec<f64>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Measured {
     meter: Meter,
     value: f64,
     start: Time,
     /// The `start` of the first reading of this meter.
     first: Time,
+    /// Whether a later post has had it too.
+    is_repeated: bool,
     declared_phases: u8,
     declared_points: usize,
     /// The other direction has a register of its own, which was posted for about the same time.
     is_paired: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-struct Meter {
-    unit: u8,
-    is_of_the_site: bool,
-    /// 0 for all of them together.
-    phase: u8,
-    is_reverse: bool,
-    is_a_maximum: bool,
-    /// For the flows of a device's own inverters, which add up: the point that has it. Otherwise 0.
-    point: u128,
 }
 
 /// Power in the direction that an output limits, from `start` on. If it is not exact, the real flow is no higher.
@@ -111,38 +111,26 @@ pub struct Flow {
     pub is_exact: bool,
 }
 
-impl Meter {
-    /// `None` for a reading that no input is made of.
-    fn of(reading: &Reading) -> Option<Meter> {
-        let kind = reading.kind;
-        let is_a_maximum = kind.qualifier == MAXIMUM;
-        let is_of_use = [VOLTS, HERTZ, WATTS, VARS].contains(&kind.unit)
-            && (is_a_maximum || UNQUALIFIED_AVERAGE_OR_NORMAL.contains(&kind.qualifier))
-            && reading.quality_flags.unwrap_or(0) & NOT_MEASURED == 0;
-        let phase = if ALL_PHASES.contains(&kind.phase) { 0 } else { kind.single_phase()? };
-        let (is_of_the_site, is_reverse) = (reading.role_flags & Reading::WHOLE_SITE != 0, kind.flow == REVERSE);
-        let point = if !is_of_the_site && [WATTS, VARS].contains(&kind.unit) { reading.point } else { 0 };
-        is_of_use.then_some(Meter { unit: kind.unit, is_of_the_site, phase, is_reverse, is_a_maximum, point })
-    }
-
-    fn is_beside(self, other: Meter) -> bool {
-        (self.unit, self.is_of_the_site) == (other.unit, other.is_of_the_site)
-    }
-
-    /// Whether it measures the same of another inverter, or of the same one under another name.
-    fn is_twin_of(self, other: Meter) -> bool {
-        self.point != other.point && self == Meter { point: self.point, ..other }
-    }
-}
-
 impl Telemetry {
     pub fn hear_readings(&mut self, readings: &[Reading], row: &Sep2Row, moment: Moment) {
-        for (meter, reading) in readings.iter().filter_map(|reading| Some((Meter::of(reading)?, reading))) {
-            let Some(start) = self.believe(period_of(reading, row), row, moment) else { continue };
+        let known = Vec::from_iter(self.measured.iter().map(|it| it.meter));
+        for reading in readings {
+            let outcome = meter_and_start(reading, row, moment);
+            self.note_outcome(Source::Meter(reading.role_flags, reading.kind), outcome.err(), moment.time());
+            let Ok((meter, start)) = outcome else { continue };
             let &Reading { value, declared_phases, declared_points, .. } = reading;
             let first = self.measured.iter().find(|it| it.meter == meter).map_or(start, |it| it.first);
-            let value = value.to_f64();
-            let mut new = Measured { meter, value, start, first, declared_phases, declared_points, is_paired: false };
+            let (value, is_repeated) = (value.to_f64(), first < start && known.contains(&meter));
+            let mut new = Measured {
+                meter,
+                value,
+                start,
+                first,
+                is_repeated,
+                declared_phases,
+                declared_points,
+                is_paired: false,
+            };
             for other in self.measured.iter_mut().filter(|it| it.meter.is_beside(meter)) {
                 // The device may since have declared more, or deleted a point.
                 other.declared_phases = declared_phases;
@@ -158,10 +146,6 @@ impl Telemetry {
             }
             self.forget_deleted_twins(meter, declared_points);
         }
-        let is_missed = |it: &Measured| self.current(|meter| meter.is_beside(it.meter), row).is_empty();
-        if self.measured.iter().any(is_missed) {
-            self.trouble = self.trouble.or(Some("it does not post every phase or inverter that it has declared"));
-        }
         self.add_up_flows(row, moment);
         let [volts, hertz] = [VOLTS, HERTZ].map(|unit| self.current(|meter| meter.unit == unit, row));
         if let Some((values, start)) = row.nominal_v.and_then(|nominal| per_unit(&volts, nominal.to_f64())) {
@@ -170,6 +154,7 @@ impl Telemetry {
         if let Some(hertz) = hertz.iter().max_by_key(|it| it.start) {
             self.set("frequency", &[hertz.value], hertz.start, row, moment);
         }
+        self.find_trouble(row, moment.time());
     }
 
     /// Those that were posted longest ago are taken to be the ones that are declared no more.
@@ -183,62 +168,39 @@ impl Telemetry {
     }
 
     fn add_up_flows(&mut self, row: &Sep2Row, moment: Moment) {
-        let out_of_it = if row.is_forward_out == Some(true) { 1.0 } else { -1.0 };
         let forward = |unit, is_of_the_site| {
             total(&self.current(|it| (it.unit, it.is_of_the_site) == (unit, is_of_the_site), row))
                 .map(|(it, start)| (it / 1_000.0, start))
         };
         let [power, site, vars, site_vars] =
             [(WATTS, false), (WATTS, true), (VARS, false), (VARS, true)].map(|(unit, site)| forward(unit, site));
-        if let Some((kw, start)) = power {
-            let kw = if row.is_forward_out.is_some() { kw * out_of_it } else { kw.abs() };
+        power.inspect(|&(kw, _)| self.extremes = (self.extremes.0.min(kw), self.extremes.1.max(kw)));
+        let out_of_it = self.is_forward_out(row).map(|is_out| if is_out { 1.0 } else { -1.0 });
+        let stated = out_of_it.filter(|_| row.is_forward_out.is_some());
+        if let Some((kw, start)) = power.filter(|_| stated.is_some() || !self.can_take_power_in()) {
+            let kw = stated.map_or(kw.abs(), |sign| kw * sign);
             let is_of_then = |(_, at): &(f64, Time)| at.abs_diff(start) <= u64::from(row.post_s) * 3 / 2;
             let reserve = self.reserve.filter(is_of_then).map(|(reserve, _)| kw.max(0.0) + reserve);
             self.set(POWER, &Vec::from_iter([kw].into_iter().chain(reserve)), start, row, moment);
         }
-        for (input, flow, sign) in [(SITE, site, -1.0), ("vars", vars, out_of_it), ("site_vars", site_vars, -1.0)] {
-            if let Some((forward, start)) = flow {
+        for (input, flow, sign) in
+            [(SITE, site, Some(-1.0)), ("vars", vars, out_of_it), ("site_vars", site_vars, Some(-1.0))]
+        {
+            if let Some(((forward, start), sign)) = flow.zip(sign) {
                 self.set(input, &[forward * sign], start, row, moment);
             }
         }
     }
 
-    pub fn hear_form(&mut self, kind: FormKind, fields: &Fields, row: &Sep2Row, moment: Moment) {
-        match kind {
-            FormKind::Capability => self.lacked[0] = left_out(fields, ["modesSupported", "doeModesSupported"]),
-            FormKind::Settings => self.lacked[1] = left_out(fields, ["modesEnabled", "doeModesEnabled"]),
-            _ => {}
-        }
-        type Column = (&'static str, &'static str, fn(f64) -> f64);
-        let (time, columns): (_, &[Column]) = match kind {
-            FormKind::Settings => ("updatedTime", &[("setMaxW", RATING, |watts| watts / 1_000.0)]),
-            FormKind::Status => (
-                "readingTime",
-                &[
-                    ("operationalModeStatus", "mode", |code| code),
-                    ("alarmStatus", "faults", |bits| bits),
-                    ("stateOfChargeStatus", "charge", |hundredths| hundredths / 10_000.0),
-                ],
-            ),
-            FormKind::Availability => ("readingTime", &[]),
-            _ => return,
-        };
-        let number =
-            |name| if let Some(Field::Number(number)) = fields.get(name) { Some(number.to_f64()) } else { None };
-        let Some(start) = self.believe(number(time).map(|time| (time as Time, 0)), row, moment) else { return };
-        if let Some(watts) = number("statWAvail") {
-            self.reserve = Some((watts.max(0.0) / 1_000.0, start));
-            self.add_up_flows(row, moment);
-        }
-        let connections = ["genConnectStatus", "storConnectStatus"].into_iter().filter_map(number);
-        if let Some(either) = connections.map(|bits| bits % 2.0).reduce(f64::max) {
-            self.set("connected", &[either], start, row, moment);
-        }
-        for &(field, input, convert) in columns {
-            if let Some(value) = number(field) {
-                self.set(input, &[convert(value)], start, row, moment);
-            }
-        }
+    /// Clients differ. Unless the grid model says, the way that the power of a device that only generates has gone is out.
+    fn is_forward_out(&self, row: &Sep2Row) -> Option<bool> {
+        let (least, most) = self.extremes;
+        let has_shown_it = !self.can_take_power_in() && most.max(-least) >= SIGNIFICANT_KW;
+        row.is_forward_out.or(has_shown_it.then_some(most > -least))
+    }
+
+    fn can_take_power_in(&self) -> bool {
+        self.has_storage || self.extremes.1.min(-self.extremes.0) >= SIGNIFICANT_KW
     }
 
     pub fn to_store(&self) -> Vec<Stored> {
@@ -249,30 +211,30 @@ impl Telemetry {
 
     pub fn recall(&mut self, stored: Vec<Stored>, row: &Sep2Row, moment: Moment) {
         for Stored(input, start, values) in stored {
-            if let Some(start) = self.believe(Some((start, 0)), row, moment) {
+            if let Ok(start) = believe(Some((start, 0)), row, moment) {
                 self.set(&input, &values, start, row, moment);
             }
         }
     }
 
-    /// Nothing is ever dated by its arrival, since a client may have kept it through an outage.
-    fn believe(&mut self, period: Option<(Time, u32)>, row: &Sep2Row, moment: Moment) -> Option<Time> {
-        let latest = moment.time() + i64::from(row.clock_error_s) + 1;
-        self.trouble = match period {
-            None => Some("its readings do not say when they were taken"),
-            Some((start, _)) if start > latest => {
-                Some("its readings are from the future, so its clock is out by more than its `clock_error_s`")
-            }
-            Some((start, seconds)) if start + i64::from(seconds) > latest => {
-                Some("its readings are of periods that have yet to end")
-            }
-            Some(_) => None,
-        };
-        period.filter(|_| self.trouble.is_none()).map(|(start, _)| start.max(0))
-    }
-
     /// The meters that are still posted. Maxima are used only by a device that gives nothing else, and phases and inverters only when none is missing.
     fn current(&self, is_wanted: impl Fn(Meter) -> bool, row: &Sep2Row) -> Vec<Measured> {
+        self.current_but_for(|it| self.never_posted(it), is_wanted, row)
+    }
+
+    /// The phases beside a meter that are declared, and have never been posted though its own has twice. Some clients declare all three.
+    fn never_posted(&self, of: &Measured) -> u8 {
+        let beside = self.measured.iter().filter(|it| it.meter.is_beside(of.meter));
+        let posted = beside.fold(self.ignored_phases(of.meter.unit), |all, it| all | it.meter.single_phase());
+        if of.is_repeated { of.declared_phases & !posted } else { 0 }
+    }
+
+    fn current_but_for(
+        &self,
+        absent_phases: impl Fn(&Measured) -> u8,
+        is_wanted: impl Fn(Meter) -> bool,
+        row: &Sep2Row,
+    ) -> Vec<Measured> {
         let mut all = Vec::from_iter(self.measured.iter().copied().filter(|it| is_wanted(it.meter)));
         let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
         let silent = Vec::from_iter(all.iter().copied().filter(|it| it.start < oldest && !self.is_renamed(it, row)));
@@ -288,8 +250,8 @@ impl Telemetry {
         }
         let is_whole = |it: &&Measured| {
             let beside = all.iter().filter(|other| other.meter.is_beside(it.meter));
-            let missing = beside.fold(it.declared_phases, |missing, other| missing & !other.meter.phase);
-            missing == 0 || it.meter.phase == 0 || it.meter.unit == HERTZ
+            let missing = beside.fold(it.declared_phases, |missing, other| missing & !other.meter.single_phase());
+            missing & !absent_phases(it) == 0 || it.meter.single_phase() == 0 || it.meter.unit == HERTZ
         };
         all.iter().filter(is_whole).copied().collect()
     }
@@ -312,7 +274,7 @@ impl Telemetry {
         let Some(input) = INPUTS.iter().find(is_it) else { return };
         let values = Vec::from_iter(values.iter().copied().map(Number::from_f64));
         let taken = moment.instant_of(start - i64::from(row.clock_error_s));
-        let new = Sample { input, values, start, taken, arrived: moment.instant, is_offered: false };
+        let new = Sample { input, values, start, taken, arrived: moment.instant };
         match self.samples.iter_mut().find(|it| it.input.name == input.name) {
             Some(old) if old.start < start => *old = new,
             Some(old) if old.start == start && old.values != new.values => *old = Sample { taken: old.taken, ..new },
@@ -352,7 +314,10 @@ impl Telemetry {
     /// With no `way`, it is either.
     fn flow(&self, is_of_the_site: bool, way: Option<Way>, row: &Sep2Row) -> Option<Flow> {
         let is_wanted = |it: Meter| (it.unit, it.is_of_the_site) == (WATTS, is_of_the_site);
-        let mut meters = self.current(is_wanted, row);
+        // A phase that has a voltage may carry power that is not posted.
+        let dead = self.measured.iter().filter(|it| it.meter.unit == VOLTS).map(|it| self.never_posted(it));
+        let dead = dead.reduce(|all, its| all & its).unwrap_or(0);
+        let mut meters = self.current_but_for(|it| self.never_posted(it) & dead, is_wanted, row);
         // It may yet prove to be a second inverter.
         let oldest = newest(&meters)? - i64::from(row.post_s) * 3 / 2;
         let was_just_renamed = |it: &Measured| is_wanted(it.meter) && it.start >= oldest && self.is_renamed(it, row);
@@ -385,19 +350,27 @@ impl Way {
     }
 }
 
-/// By the standard's own field of modes, and by that of CSIP-AUS. A field that is not there says nothing.
-fn left_out(fields: &Fields, [usual, envelopes]: [&str; 2]) -> Vec<Output> {
-    let bits = [
-        (Output::ExportLimit, envelopes, 0),
-        (Output::ImportLimit, envelopes, 1),
-        (Output::GenerationLimit, envelopes, 2),
-        (Output::LoadLimit, envelopes, 3),
-        (Output::Connect, usual, 2),
-        (Output::Energize, usual, 3),
-    ];
-    let is_clear =
-        |field, bit: u8| matches!(fields.get(field), Some(Field::Number(it)) if (it.to_f64() as u32 >> bit) & 1 == 0);
-    bits.into_iter().filter(|&(_, field, bit)| is_clear(field, bit)).map(|(output, ..)| output).collect()
+fn meter_and_start(reading: &Reading, row: &Sep2Row, moment: Moment) -> Result<(Meter, Time), Unusable> {
+    let meter = Meter::of(reading)?;
+    let pu = row.nominal_v.map(|nominal| reading.value.to_f64() / nominal.to_f64());
+    if (meter.unit, meter.phase) == (VOLTS, 0) && pu >= Some(CREDIBLE.end) {
+        return Err("its voltage of all phases is over 1.5 times its `nominal_v`, and may be between lines".into());
+    }
+    Ok((meter, believe(period_of(reading, row), row, moment)?))
+}
+
+/// Gives its start. A measurement is never dated by its arrival, since a client may have kept it through an outage.
+fn believe(period: Option<(Time, u32)>, row: &Sep2Row, moment: Moment) -> Result<Time, &'static str> {
+    let latest = moment.time() + i64::from(row.clock_error_s) + 1;
+    match period.ok_or("its readings do not say when they were taken")? {
+        (start, _) if start > latest => {
+            Err("its readings are from the future, so its clock is out by more than its `clock_error_s`")
+        }
+        (start, seconds) if start + i64::from(seconds) > latest => {
+            Err("its readings are of periods that have yet to end")
+        }
+        (start, _) => Ok(start.max(0)),
+    }
 }
 
 /// Its start and its length. An average or a maximum that gives no period is of the time since the post before.
@@ -426,15 +399,16 @@ fn total(measured: &[Measured]) -> Option<(f64, Time)> {
     Some((forward, parts.map(|it| it.start).min()?))
 }
 
-/// The highest phase and the lowest. As for a SunSpec inverter, a dead terminal is no phase, and a wild voltage is no reading.
-fn per_unit(volts: &[Measured], nominal_v: f64) -> Option<([f64; 2], Time)> {
-    let has_phases =
-        |of: Meter| volts.iter().any(|it| it.meter.phase != 0 && it.meter.is_of_the_site == of.is_of_the_site);
-    let live =
-        volts.iter().filter(move |it| (it.meter.phase != 0) == has_phases(it.meter) && it.value >= 0.1 * nominal_v);
-    let each = || live.clone().map(|it| it.value / nominal_v);
-    let highest = each().reduce(f64::max).filter(|pu| (0.7..1.5).contains(pu))?;
-    Some(([highest, each().fold(highest, f64::min)], live.clone().map(|it| it.start).min()?))
+/// The highest phase, and the lowest unless there are only maxima. As for a SunSpec inverter, a dead terminal is no phase, and a wild
+/// voltage is no reading. Each meter's voltages to neutral are best, and then those between lines.
+fn per_unit(volts: &[Measured], nominal_v: f64) -> Option<(Vec<f64>, Time)> {
+    let rank = |it: &Measured| (it.meter.single_phase() != 0, it.meter.is_between_lines());
+    let is_best = |of: &&Measured| volts.iter().all(|it| !it.meter.is_beside(of.meter) || rank(it) <= rank(of));
+    let pu = |it: &Measured| it.value / nominal_v / if it.meter.is_between_lines() { 3_f64.sqrt() } else { 1.0 };
+    let live = volts.iter().filter(is_best).filter(|it| pu(it) >= 0.1);
+    let highest = live.clone().map(pu).reduce(f64::max).filter(|pu| CREDIBLE.contains(pu))?;
+    let lowest = live.clone().filter(|it| !it.meter.is_a_maximum).map(pu).reduce(f64::min);
+    Some(([highest].into_iter().chain(lowest).collect(), live.map(|it| it.start).min()?))
 }
 
 #[cfg(test)]

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
 use poletop_language::Sheet;
-use poletop_sep2::ReadingKind;
+use poletop_sep2::{Field, FormKind, ReadingKind};
 
+use super::meter::REVERSE;
 use super::*;
 
 const NOW: Time = 1_800_000_000;
@@ -10,6 +11,11 @@ const MOMENT: Moment = Moment { instant: Instant(0), since_1970: Duration::from_
 const INVERTER: u16 = 0x49;
 const METER: u16 = 0x03;
 const FORWARD: u8 = 1;
+
+fn later(seconds: u64) -> Moment {
+    let time = Duration::from_secs(seconds);
+    Moment { instant: MOMENT.instant + time, since_1970: MOMENT.since_1970 + time }
+}
 
 /// It posts every 300 s, and its clock may be 5 s out.
 fn row(forward: &str) -> Sep2Row {
@@ -52,9 +58,8 @@ fn a_sample_is_as_old_as_the_start_of_its_period_and_its_clocks_error_and_no_rep
     let [new, old] =
         [(4_000, 300), (1_000, 600)].map(|(watts, age)| reading(INVERTER, (WATTS, 0, REVERSE), watts, age));
     let mut telemetry = hear("", &[new, old]);
-    telemetry.samples[0].is_offered = true;
-    telemetry.hear_readings(&[new], &row(""), MOMENT);
-    assert_eq!((sample(&telemetry, POWER), telemetry.samples[0].is_offered), (Some((vec![4.0], 305)), true));
+    telemetry.hear_readings(&[new], &row(""), later(9));
+    assert_eq!((sample(&telemetry, POWER), telemetry.samples[0].arrived), (Some((vec![4.0], 305)), MOMENT.instant));
 }
 
 #[test]
@@ -212,4 +217,120 @@ fn it_lacks_each_control_that_its_capability_or_its_settings_leave_out() {
     }
     let outputs = [Output::ExportLimit, Output::ImportLimit, Output::GenerationLimit, Output::Connect];
     assert_eq!(outputs.map(|it| telemetry.lacks(it)), [false, true, true, false]);
+}
+
+/// Each value of each code is posted by a device of its own. What it gives is told from the schema's words, by the tables here.
+#[test]
+fn every_role_qualifier_quality_phase_and_direction_is_read_as_what_it_says_or_named() {
+    let watts = reading(INVERTER, (WATTS, 0, FORWARD), 2_000, 300);
+    let volts = reading(METER, (VOLTS, 129, 0), 220, 300);
+    let check = |reading: Reading, wanted: Option<(&str, f64)>, is_named_too: bool| {
+        let telemetry = hear("in", &[reading]);
+        let given =
+            telemetry.samples.iter().map(|it| (&*it.input.name, (it.values[0].to_f64() * 100.0).round() / 100.0));
+        assert_eq!(Vec::from_iter(given), Vec::from_iter(wanted), "{reading:?}");
+        assert_eq!(telemetry.trouble.is_some(), wanted.is_none() || is_named_too, "{reading:?}");
+    };
+    for role_flags in 0..128 {
+        let (is_the_site, is_a_der) = (role_flags & 0x02 != 0, role_flags & 0x08 != 0);
+        let is_of_use = (is_the_site || is_a_der) && role_flags & (0x04 | 0x20) == 0;
+        let input = if is_the_site { SITE } else { POWER };
+        check(Reading { role_flags, ..watts }, is_of_use.then_some((input, -2.0)), false);
+        check(Reading { role_flags, ..volts }, is_of_use.then_some((VOLTAGE, 1.1)), false);
+    }
+    for flags in 0..128 {
+        let is_measured = [0x00, 0x01, 0x20, 0x21].contains(&flags);
+        check(Reading { quality_flags: Some(flags), ..volts }, is_measured.then_some((VOLTAGE, 1.1)), false);
+    }
+    for code in 0..=255 {
+        let with = |it: Reading, kind| Reading { kind, ..it };
+        let qualified = [0, 2, 8, 12].contains(&code).then_some((VOLTAGE, 1.1));
+        check(with(volts, ReadingKind { qualifier: code, ..volts.kind }), qualified, code == 8);
+
+        let kw = [(0, -2.0), (1, -2.0), (4, -2.0), (19, 2.0)].into_iter().find(|it| it.0 == code);
+        check(with(watts, ReadingKind { flow: code, ..watts.kind }), kw.map(|it| (POWER, it.1)), false);
+
+        let is_one_or_all = [0, 32, 33, 64, 65, 128, 129, 224, 225].contains(&code);
+        let is_of_two = [40, 66, 132].contains(&code);
+        check(with(watts, ReadingKind { phase: code, ..watts.kind }), is_one_or_all.then_some((POWER, -2.0)), false);
+        let across = reading(METER, (VOLTS, code, 0), if is_of_two { 381 } else { 220 }, 300);
+        check(across, (is_one_or_all || is_of_two).then_some((VOLTAGE, 1.1)), false);
+
+        let inputs =
+            [(29, (VOLTAGE, 1.1)), (33, ("frequency", 220.0)), (38, (SITE, -0.22)), (63, ("site_vars", -0.22))];
+        let wanted = inputs.into_iter().find(|it| it.0 == code).map(|it| it.1);
+        check(with(volts, ReadingKind { unit: code, ..volts.kind }), wanted, false);
+    }
+}
+
+#[test]
+fn minima_and_other_units_are_no_trouble_beside_readings_that_count() {
+    let volts = reading(METER, (VOLTS, 129, 0), 220, 300);
+    let extra = [ReadingKind { qualifier: 9, ..volts.kind }, ReadingKind { unit: 72, ..volts.kind }];
+    let [least, energy] = extra.map(|kind| Reading { kind, ..volts });
+    assert_eq!(hear("", &[least, energy, volts]).trouble, None);
+}
+
+#[test]
+fn a_phase_that_is_never_posted_is_no_phase_but_confirms_nothing_while_it_may_be_live() {
+    let of = |unit, value, age| Reading { declared_phases: 224, ..reading(METER, (unit, 129, REVERSE), value, age) };
+    let posts = [of(WATTS, 900, 600), of(WATTS, 900, 300), of(VOLTS, 220, 600), of(VOLTS, 220, 300)];
+    let telemetry = hear("", &posts);
+    assert_eq!([SITE, VOLTAGE].map(|it| sample(&telemetry, it).unwrap().0[0]), [0.9, 1.1]);
+    assert_eq!(telemetry.trouble, None);
+    assert_eq!([2, 4].map(|count| flow("", &posts[..count], Output::ExportLimit)), [None, Some((0.9, 300))]);
+}
+
+#[test]
+fn a_voltage_of_all_phases_that_may_be_between_lines_is_named_and_hides_no_other() {
+    let telemetry = hear("", &[reading(INVERTER, (VOLTS, 224, 0), 381, 0), reading(METER, (VOLTS, 129, 0), 220, 0)]);
+    assert_eq!((sample(&telemetry, VOLTAGE), telemetry.trouble.is_some()), (Some((vec![1.1; 2], 5)), true));
+}
+
+#[test]
+fn vars_go_the_way_of_the_power_and_are_named_until_that_is_known() {
+    for flow in [0, FORWARD, REVERSE] {
+        let [vars, watts] = [(VARS, 1_500), (WATTS, 4_000)].map(|(unit, it)| reading(INVERTER, (unit, 0, flow), it, 0));
+        let early = hear("", &[vars]);
+        assert!(early.samples.is_empty() && early.trouble.is_some());
+        assert_eq!(sample(&hear("", &[vars, watts]), "vars"), Some((vec![1.5], 5)));
+    }
+}
+
+fn put(telemetry: &mut Telemetry, kind: FormKind, fields: &[(&'static str, i64)], moment: Moment) {
+    let fields = fields.iter().map(|&(name, value)| (name, Field::Number(Number::from_integer(value).unwrap())));
+    telemetry.hear_form(kind, &fields.collect(), &row(""), moment);
+}
+
+#[test]
+fn a_battery_with_no_forward_gives_no_power_and_is_named() {
+    let charging = reading(INVERTER, (WATTS, 0, FORWARD), 3_000, 0);
+    let mut battery = Telemetry::default();
+    put(&mut battery, FormKind::Status, &[("readingTime", NOW), ("stateOfChargeStatus", 5_500)], MOMENT);
+    battery.hear_readings(&[charging], &row(""), MOMENT);
+    assert!(sample(&battery, POWER).is_none() && battery.trouble.unwrap().contains("`forward`"));
+
+    let both_ways = hear("", &[reading(INVERTER, (WATTS, 0, FORWARD), -2_000, 300), charging]);
+    assert_eq!((sample(&both_ways, POWER), both_ways.trouble.is_some()), (Some((vec![2.0], 305)), true));
+}
+
+#[test]
+fn a_status_that_is_put_again_still_holds_and_a_later_one_replaces_it() {
+    let mut telemetry = Telemetry::default();
+    let mut status = |time, bits, after_s| {
+        put(&mut telemetry, FormKind::Status, &[("readingTime", time), ("genConnectStatus", bits)], later(after_s));
+        (telemetry.samples[0].values[0].to_f64(), telemetry.samples[0].start - NOW)
+    };
+    assert_eq!([status(NOW - 9_000, 7, 0), status(NOW - 9_000, 7, 60)], [(1.0, -9_000), (1.0, 60)]);
+    assert_eq!([status(NOW + 50, 0, 70), status(NOW - 9_000, 7, 80)], [(0.0, 60); 2]);
+}
+
+#[test]
+fn a_cause_is_shown_until_its_own_meter_is_sound() {
+    let sound = reading(INVERTER, (WATTS, 0, REVERSE), 4_000, 0);
+    let mut telemetry = hear("", &[Reading { start: Some(NOW + 900), ..sound }, reading(METER, (VOLTS, 0, 0), 200, 0)]);
+    put(&mut telemetry, FormKind::Status, &[("readingTime", NOW)], MOMENT);
+    assert!(telemetry.trouble.unwrap().contains("from the future"));
+    telemetry.hear_readings(&[sound], &row(""), MOMENT);
+    assert_eq!(telemetry.trouble, None);
 }

@@ -1,0 +1,13 @@
+# One IEEE 2030.5 client hid another's over-voltage
+
+**Found by** a tester (a model) who wrote none of the code, on `d9c0dde5`.
+
+**How it showed.** While an aggregator sent a backlog, other homes' posts got 201 and were dropped. And a client that declared a meter with another's mRID had all that one's posts refused.
+
+**Cause.** Each gateway had one queue of 20,000 reports for all its clients. Meters' mRIDs belonged to whoever posted them first.
+
+**Fix.** There is no queue. A post is worked into its own device's telemetry before it is answered, and the gateway takes the newest of each device that has changed. Only responses wait, sixteen for each device. An mRID means something only within its own point.
+
+**Cost.** Posts are worked out on the clients' threads, under one lock.
+
+**Tests.** The stories `an_aggregators_burst_drops_other_homes_readings` and `one_client_takes_anothers_meter_and_hides_its_over_voltage`, and `two_devices_can_have_meters_of_one_name`.
