@@ -45,7 +45,7 @@ I first let any one host do, and took it that a server which is cut off together
 The cure is to make the *new* server wait. The old one needs a quarter of the hosts, and the new one over three quarters, or an operator's word. Majorities would have stopped control with two of three controllers dead, which is likelier
 than a move, and has no operator at hand. Once a disk has been alone it remembers that, so a restart waits for nobody.
 
-One cost remains. If the hosts all restart while there is no leader, the server waits for one, as a gateway that starts does.
+One cost remains. If the hosts all restart [at once](bugs/sep2-restarted-hosts-silenced-the-server.md) while there is no leader, the server waits for one, as a gateway that starts does.
 
 ## A calm lease is too old
 

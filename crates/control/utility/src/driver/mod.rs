@@ -128,7 +128,7 @@ impl Rooftops {
     }
 
     pub fn must_keep_quiet(&self, gateway: &Gateway) -> bool {
-        self.shared.tenure.may_be_ousted(gateway, now())
+        self.canvass.may_be_ousted(&self.shared.tenure, gateway, now())
     }
 
     /// Clients see all the writes of one turn at once.
