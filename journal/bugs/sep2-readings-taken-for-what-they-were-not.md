@@ -10,6 +10,7 @@
 
 - With no `forward`, vars go the way that the device's power has gone. One that has shown a battery, by its status, its type or power in both directions, gives no `power`, and is named. A hybrid's nameplate only has it named: `py20305` gives that type by default.
 - A declared phase is no phase once the others have been posted twice without it. To confirm a stop, it must also have a declared voltage that is never posted.
+- `py20305` dates each reading from its post, with its rate as the length. Ignoring periods that have yet to end [had left it with no reading at all](sep2-stop-confirmed-by-no-measurement.md). Such a reading is now taken to be of the period before, unless it says that it is instantaneous.
 - A device that posts only maxima is still read, and is named. It gives no `lowest_pu`.
 
 **Cost.** A point that says that it is neither the site nor a DER is no longer read. A battery needs `forward`. A single-phase home's first voltage comes with its second post.

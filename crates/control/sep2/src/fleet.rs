@@ -33,6 +33,8 @@ pub struct Fleet {
     pub(crate) unregistered: HashMap<Lfdi, Controls>,
     /// By device, for each client that has been shut out of it. Such a client gets only its default.
     pub(crate) former: HashMap<Lfdi, Vec<Served>>,
+    /// The device that first declared each meter's mRID.
+    meters: HashMap<u128, Lfdi>,
     pub(crate) store: Store,
 }
 
@@ -238,6 +240,7 @@ impl Fleet {
 
     pub(crate) fn list(&mut self, served: Served, is_shut_out: bool) {
         let Device { lfdi, owner, registered, .. } = served.device;
+        served.mirrors.iter().for_each(|(_, meters)| self.claim(lfdi, meters));
         let client = self.client(owner);
         client.devices.insert_ord((Reverse(registered), lfdi));
         served.mirrors.iter().for_each(|(point, _)| client.mirrors.insert_ord((Reverse(point.mrid), lfdi)));
@@ -252,7 +255,22 @@ impl Fleet {
         let client = self.client(owner);
         remove_sorted(&mut client.devices, &(Reverse(registered), lfdi));
         served.mirrors.iter().for_each(|(point, _)| remove_sorted(&mut client.mirrors, &(Reverse(point.mrid), lfdi)));
+        served.mirrors.iter().for_each(|(_, meters)| self.release(lfdi, meters));
         served.delete_its_records(&self.store);
+    }
+
+    fn claim(&mut self, device: Lfdi, meters: &[Meter]) {
+        for meter in meters {
+            self.meters.entry(meter.mrid).or_insert(device);
+        }
+    }
+
+    fn release(&mut self, device: Lfdi, meters: &[Meter]) {
+        for meter in meters {
+            if self.meters.get(&meter.mrid) == Some(&device) {
+                self.meters.remove(&meter.mrid);
+            }
+        }
     }
 
     /// Takes a device from its client.
@@ -313,16 +331,28 @@ impl Fleet {
         now - *waited < most_s
     }
 
-    /// Adds or replaces a point of a device that exists, with all of the post or none of it. mRIDs need only differ within a point.
+    /// Adds or replaces a point of a device that exists, with all of the post or none of it.
+    ///
+    /// CSIP-AUS has a point refuse a change to another's meter. Nothing here needs mRIDs to differ, so that is all that is refused: never
+    /// a new point or a reading, and not a second try. Then no client can silence another by taking its names.
     pub(crate) fn post_mirror(&mut self, point: Point, post: &[Posted]) -> Parsed<Vec<Reading>> {
         let (device, mrid) = (point.device, point.mrid);
         let served = &self.devices[&device];
         let old = served.mirror(mrid).ok();
         let (meters, mut readings) = point.take(old.map_or(&[], |(_, meters)| meters), post)?;
+        let is_anothers = |meter: &&Meter| self.meters.get(&meter.mrid).is_some_and(|holder| *holder != device);
+        let is_a_change = |meter: &&Meter| old.is_some_and(|(_, its)| its.iter().all(|it| it.mrid != meter.mrid));
+        let taken =
+            Vec::from_iter(meters.iter().filter(|it| readings.is_empty() && is_a_change(it) && is_anothers(it)));
+        if let Some(Meter { mrid, .. }) = taken.first() {
+            taken.iter().for_each(|meter| _ = self.meters.remove(&meter.mrid));
+            return Err(Refusal::Invalid(format!("another device has a meter with the mRID {mrid:X}")));
+        }
         let is_as_it_was = old.is_some_and(|(it, its)| *it == point && meters.iter().all(|meter| its.contains(meter)));
         let is_full = old.is_none() && served.mirrors.len() == MOST_MIRRORS;
         self.remove_mirror(device, if is_full { served.mirrors[0].0.mrid } else { mrid });
 
+        self.claim(device, &meters);
         let served = self.devices.get_mut(&device).expect("it was found above");
         served.mirrors.push((point, meters));
         if !is_as_it_was {
@@ -337,8 +367,8 @@ impl Fleet {
     pub(crate) fn remove_mirror(&mut self, device: Lfdi, mrid: Hex) {
         let Some(served) = self.devices.get_mut(&device) else { return };
         let Some(place) = served.mirrors.iter().position(|(point, _)| point.mrid == mrid) else { return };
-        served.mirrors.remove(place);
-        let owner = served.device.owner;
+        let (owner, (_, meters)) = (served.device.owner, served.mirrors.remove(place));
+        self.release(device, &meters);
         remove_sorted(&mut self.client(owner).mirrors, &(Reverse(mrid), device));
     }
 }

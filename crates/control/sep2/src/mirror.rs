@@ -21,7 +21,7 @@ pub(crate) struct Point {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Meter {
-    mrid: u128,
+    pub(crate) mrid: u128,
     kind: ReadingKind,
     power: i8,
     /// How long each reading of a set lasts, or 0.

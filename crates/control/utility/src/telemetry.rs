@@ -366,18 +366,19 @@ fn believe(period: Option<(Time, u32)>, row: &Sep2Row, moment: Moment) -> Result
         (start, _) if start > latest => {
             Err("its readings are from the future, so its clock is out by more than its `clock_error_s`")
         }
-        (start, seconds) if start + i64::from(seconds) > latest => {
-            Err("its readings are of periods that have yet to end")
-        }
+        // Some clients give the time of their post as the start, and their rate as the length.
+        (start, seconds) if start + i64::from(seconds) > latest => Ok((start - i64::from(seconds)).max(0)),
         (start, _) => Ok(start.max(0)),
     }
 }
 
 /// Its start and its length. An average or a maximum that gives no period is of the time since the post before.
 fn period_of(reading: &Reading, row: &Sep2Row) -> Option<(Time, u32)> {
-    Some(match reading.has_no_period && [AVERAGE, MAXIMUM].contains(&reading.kind.qualifier) {
-        true => (reading.start?.saturating_sub(row.post_s.into()), row.post_s),
-        false => (reading.start?, reading.seconds),
+    const INSTANTANEOUS: u8 = 12;
+    Some(match [AVERAGE, MAXIMUM].contains(&reading.kind.qualifier) {
+        true if reading.has_no_period => (reading.start?.saturating_sub(row.post_s.into()), row.post_s),
+        false if reading.kind.accumulation == INSTANTANEOUS => (reading.start?, 0),
+        _ => (reading.start?, reading.seconds),
     })
 }
 

@@ -48,6 +48,7 @@ pub(super) fn leases(
 pub(super) fn leased(device: Lfdi, leases: &[Period], schedule: &[Period], default: &Values, now: Time) -> Vec<Period> {
     let (start, last) = (leases[0].start, leases[leases.len() - 1].end);
     // A client that starts late would leave a gap, or push the controls that follow beyond their lease.
+    let answered = schedule.partition_point(|period| period.start + SETTLING_S <= now);
     let schedule = Vec::from_iter(schedule.iter().map(|period| {
         let end = period.end - i64::from(period.stagger_s);
         let delay = || i64::from(device.delay_s(period.stagger_s)).min((end - period.start) / 2);
@@ -58,10 +59,10 @@ pub(super) fn leased(device: Lfdi, leases: &[Period], schedule: &[Period], defau
     }));
     let values_at = |time: Time| {
         let lease = leases.iter().find(|it| time < it.end).expect("it is before the last one's end");
-        let row = schedule.iter().find(|it| (it.start..it.end).contains(&time));
+        let row = schedule.iter().position(|it| (it.start..it.end).contains(&time));
         let value = |(output, &failsafe): (&Output, &u32)| {
-            let scheduled = row.and_then(|row| row.values.get(output).copied());
-            let tighter = scheduled.filter(|it| *it < failsafe && row.is_some_and(|row| now < row.start + SETTLING_S));
+            let scheduled = row.and_then(|row| schedule[row].values.get(output).copied());
+            let tighter = scheduled.filter(|it| *it < failsafe && row >= Some(answered));
             let leased = lease.values.get(output).map(|it| tighter.unwrap_or(*it).min(*it));
             (*output, leased.or(scheduled).unwrap_or(failsafe))
         };

@@ -121,6 +121,9 @@ fn two_devices_can_have_meters_of_one_name() {
     for (mut client, lfdi) in [rig.inverter(), rig.inverter()] {
         assert_eq!(client.ask("POST", "/mup", &sound_body(lfdi, "/mup")).status, 201);
     }
+    let (mut client, lfdi) = rig.inverter();
+    let (taken, own) = (sound_body(lfdi, "/mup"), sound_body(lfdi, "/mup").replace("<mRID>02", "<mRID>03"));
+    assert_eq!([&own, &taken, &taken].map(|body| client.ask("POST", "/mup", body).status), [201, 400, 204]);
 }
 
 #[test]

@@ -43,7 +43,8 @@ fn a_setpoint_is_a_control_that_ends_before_its_lease_and_the_response_names_its
     assert_eq!(Vec::from_iter(rig.reports.try_iter()), [(lfdi, response)]);
 
     // As after a start with an empty disk.
-    rig.server.fleet().remove(lfdi);
+    rig.server.fleet().expel(lfdi);
+    rig.server.fleet().admit(lfdi, Role::Direct).unwrap();
     rig.server.fleet().put(device(lfdi, lfdi)).unwrap();
     assert_eq!(respond(&mut client, lfdi), 201);
     assert!(rig.reports.try_recv().is_err());

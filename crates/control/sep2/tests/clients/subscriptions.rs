@@ -104,6 +104,13 @@ fn a_subscriber_is_told_of_each_change_in_order_and_again_after_a_failure_and_of
     assert!(it.next().unwrap().all("value").contains(&"0".to_owned()) && changed.elapsed().as_secs() < 20);
 
     it.rig.server.fleet().remove(HOME);
+    assert_eq!(it.next().unwrap().all("currentStatus")[0], "2");
+
+    // It has never read this one's controls, and so has no default to keep.
+    let (other, origin) = (Lfdi([8; 20]), it.origin.clone());
+    it.rig.server.fleet().put(device(other, it.own)).unwrap();
+    let path = it.subscribe_at(&format!("/edev/{other}/fsa"), &origin).location.unwrap();
+    it.rig.server.fleet().remove(other);
     assert_eq!(it.next().unwrap().all("status"), ["4"]);
     assert_eq!(it.client.get(&path).status, 404);
 }

@@ -168,7 +168,7 @@ fn flow(forward: &str, posts: &[Reading], output: Output) -> Option<(f64, i64)> 
 #[test]
 fn an_average_is_never_dated_later_than_the_time_that_it_covers() {
     let average = reading(INVERTER, (WATTS, 0, REVERSE), 0, 0);
-    assert_eq!(flow("", &[Reading { seconds: 300, ..average }], Output::GenerationLimit), None);
+    assert_eq!(flow("", &[Reading { seconds: 300, ..average }], Output::GenerationLimit), Some((0.0, 300)));
     assert_eq!(flow("", &[Reading { has_no_period: true, ..average }], Output::GenerationLimit), Some((0.0, 300)));
 }
 
