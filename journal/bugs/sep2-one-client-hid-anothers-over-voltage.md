@@ -6,7 +6,7 @@
 
 **Cause.** Each gateway had one queue of 20,000 reports for all its clients. Meters' mRIDs belonged to whoever posted them first.
 
-**Fix.** There is no queue. A post is worked into its own device's telemetry before it is answered, and the gateway takes the newest of each device that has changed. Only responses wait, sixteen for each device. An mRID means something only within its own point. I first dropped the refusal altogether, but the conformance procedure S-ALL-05 wants it when a point is changed to have another's meter. So that alone is refused, once, and never if the post has a reading.
+**Fix.** A post is worked into its own device's telemetry before it is answered, and the gateway takes its samples from the newest. Each device's last sixteen responses and posts also wait for it, since it takes two readings to show that a device disobeys. An mRID means something only within its own point. I first dropped the refusal altogether, but the conformance procedure S-ALL-05 wants it when a point is changed to have another's meter. So that alone is refused, once, and never if the post has a reading.
 
 **Cost.** Posts are worked out on the clients' threads, under one lock.
 

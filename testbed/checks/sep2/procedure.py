@@ -72,6 +72,9 @@ class Operator:
                 wait_until("the registration", lambda: self.is_listed(client))
             case "ensure-end-device" | "ensure-mup-list-empty" | "ensure-der-control-list":
                 pass  # A new cluster has no registration and no points, and each device has a list of controls.
+            case "ensure-fsa" if step.source.action.type == "notifications":
+                # Its list is notified only when it changes, and a device cannot have a second.
+                self.cluster.configure_server(assignments_poll_s=240)
             case "ensure-fsa" | "ensure-der-program" if asked.get("primacy", 1) == 1:
                 pass  # Each device has one of each.
             case "set-client-access" if not asked["granted"]:

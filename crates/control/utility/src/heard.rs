@@ -1,6 +1,6 @@
 //! The newest that each device has posted. A client posts every few minutes, and never again what it has posted.
 //!
-//! So a post is taken in, and kept, before it is answered. There is no queue to overflow, and a gateway takes only what is newest.
+//! So a post is taken in, and kept, before it is answered. No client's posts can crowd out another's.
 
 use std::collections::HashMap;
 use std::fs;
@@ -34,11 +34,18 @@ impl Heard {
         locked(&self.all).get(&device).cloned().unwrap_or_default()
     }
 
-    pub fn note(&self, device: &Listed, hear: impl FnOnce(&mut Telemetry, Moment)) {
+    /// `pass_on` is given the outcome under the lock, so that it has one device's in order.
+    pub fn note(
+        &self,
+        device: &Listed,
+        hear: impl FnOnce(&mut Telemetry, Moment),
+        pass_on: impl FnOnce(&Arc<Telemetry>),
+    ) {
         let (mut all, lfdi) = (locked(&self.all), device.lfdi());
-        let telemetry = Arc::make_mut(all.entry(lfdi).or_default());
-        hear(telemetry, Moment::now(self.clock));
-        self.store.put(READINGS, lfdi, &(lfdi, &*telemetry, telemetry.to_store()));
+        let telemetry = all.entry(lfdi).or_default();
+        hear(Arc::make_mut(telemetry), Moment::now(self.clock));
+        self.store.put(READINGS, lfdi, &(lfdi, &**telemetry, telemetry.to_store()));
+        pass_on(telemetry);
     }
 
     /// Call it before any gateway is given this directory.
@@ -59,7 +66,7 @@ impl Heard {
         let Ok(bytes) = fs::read(&file) else { return };
         for (device, samples) in serde_json::from_slice::<HashMap<Lfdi, Vec<Stored>>>(&bytes).unwrap_or_default() {
             if let Some(listed) = directory.by_lfdi.get(&device) {
-                self.note(listed, |telemetry, moment| telemetry.recall(samples, &listed.row, moment));
+                self.note(listed, |telemetry, moment| telemetry.recall(samples, &listed.row, moment), |_| {});
             }
         }
         if let Err(error) = fs::rename(&file, file.with_extension("json.format-1")) {

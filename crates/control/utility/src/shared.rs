@@ -9,11 +9,13 @@ use tokio::sync::oneshot;
 use crate::config::Config;
 use crate::declared::Declared;
 use crate::directory::Directory;
+use crate::driver::Moment;
 use crate::heard::Heard;
+use crate::telemetry::Telemetry;
 use crate::tenure::Tenure;
 
-/// Of one device, whose gateway takes them each second. Only its last few bear on what it is doing.
-const MOST_WAITING_RESPONSES: usize = 16;
+/// Of one device's responses, and of its posts. Its gateway takes them each second, and only the last few bear on what it is doing.
+const MOST_WAITING: usize = 16;
 /// The statuses of a response that say nothing of that.
 const RECEIVED_OR_OVER: [u8; 4] = [1, 3, 6, 7];
 
@@ -30,9 +32,16 @@ pub struct Shared {
     pub inboxes: Mutex<HashMap<Arc<str>, Arc<Inbox>>>,
 }
 
-/// The devices that have said something, each with the values and the status of its responses.
 /// Nothing in it wakes its gateway, whose every turn walks all its devices. See journal/sep2-at-the-clients.md.
-pub type Inbox = Mutex<HashMap<Lfdi, VecDeque<(Values, u8)>>>;
+pub type Inbox = Mutex<HashMap<Lfdi, Said>>;
+
+#[derive(Default)]
+pub struct Said {
+    /// The values and the status of each.
+    pub responses: VecDeque<(Values, u8)>,
+    /// As it was after each post.
+    pub telemetry: VecDeque<Arc<Telemetry>>,
+}
 
 pub type Request = (Enrolment, oneshot::Sender<Result<(), Unsaved>>);
 
@@ -87,19 +96,26 @@ impl Utility for Reception {
     fn report(&self, device: Lfdi, report: Report) {
         let directory = self.shared.directory();
         let Some(listed) = directory.by_lfdi.get(&device) else { return };
-        let (heard, mut response) = (&self.shared.heard, None);
+        let (heard, row) = (&self.shared.heard, &listed.row);
+        let tell = |add: &dyn Fn(&mut Said)| {
+            let inbox = locked(&self.shared.inboxes).get(&listed.gateway).cloned();
+            inbox.inspect(|inbox| add(locked(inbox).entry(device).or_default()));
+        };
+        let note = |hear: &dyn Fn(&mut Telemetry, Moment)| {
+            heard.note(listed, hear, |telemetry| tell(&|said| push(&mut said.telemetry, telemetry.clone())));
+        };
         match report {
-            Report::Response { status, .. } if RECEIVED_OR_OVER.contains(&status) => return,
-            Report::Response { values, status, .. } => response = Some((values, status)),
-            Report::Form(kind, fields) => {
-                heard.note(listed, |it, moment| it.hear_form(kind, &fields, &listed.row, moment))
+            Report::Response { status, .. } if RECEIVED_OR_OVER.contains(&status) => {}
+            Report::Response { values, status, .. } => {
+                tell(&|said| push(&mut said.responses, (values.clone(), status)))
             }
-            Report::Readings(all) => heard.note(listed, |it, moment| it.hear_readings(&all, &listed.row, moment)),
+            Report::Form(kind, fields) => note(&|it, moment| it.hear_form(kind, &fields, row, moment)),
+            Report::Readings(readings) => note(&|it, moment| it.hear_readings(&readings, row, moment)),
         }
-        let Some(inbox) = locked(&self.shared.inboxes).get(&listed.gateway).cloned() else { return };
-        let mut inbox = locked(&inbox);
-        let responses = inbox.entry(device).or_default();
-        responses.extend(response);
-        responses.drain(..responses.len().saturating_sub(MOST_WAITING_RESPONSES));
     }
+}
+
+fn push<T>(waiting: &mut VecDeque<T>, new: T) {
+    waiting.drain(..waiting.len().saturating_sub(MOST_WAITING - 1));
+    waiting.push_back(new);
 }

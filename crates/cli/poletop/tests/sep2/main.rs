@@ -280,7 +280,12 @@ fn a_registration_that_a_restore_has_undone_is_saved_again_by_the_server_or_at_t
 
     rig.kill("sep2");
     rig.run("restore before --yes");
-    let home = home.at(rig.serve("sep2").unwrap());
+    rig.serve("sep2").unwrap();
+    eventually(|| is_saved(&rig).then_some(()));
+
+    rig.kill("sep2");
+    rig.run("restore before --yes");
+    let home = home.at(rig.serve("spare").unwrap());
     assert!(!is_saved(&rig));
     home.wait_for(5_000);
     assert!(is_saved(&rig));

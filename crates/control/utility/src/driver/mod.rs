@@ -154,9 +154,9 @@ impl Rooftops {
         let reports = std::mem::take(&mut *locked(&self.inbox));
         self.follow_the_directory(self.shared.directory(), gateway);
         let moment = Moment::now(self.shared.server.clock());
-        for (device, responses) in reports {
+        for (device, said) in reports {
             if let Some(rooftop) = self.directory.by_lfdi.get(&device).and_then(|it| self.devices.get_mut(&it.name)) {
-                rooftop.hear(responses, self.shared.heard.of(device), moment);
+                rooftop.hear(said, &self.shared.heard, moment);
                 rooftop.offer_samples((&self.work.inputs, &self.declared), false, gateway);
             }
         }

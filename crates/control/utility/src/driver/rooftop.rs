@@ -9,13 +9,14 @@ use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::vocabulary::VOLTAGE;
 use poletop_protocol::report::{Trouble, TroubleKind};
-use poletop_sep2::{Fleet, Time, Values};
+use poletop_sep2::{Fleet, Time};
 
 use super::port::{Contact, Port};
 use super::{Moment, ahead};
 use crate::declared::Declared;
 use crate::directory::Listed;
 use crate::heard::Heard;
+use crate::shared::Said;
 use crate::telemetry::{RATING, Telemetry};
 
 type Inputs = HashSet<(DeviceName, Arc<str>)>;
@@ -116,18 +117,14 @@ impl Rooftop {
         Some((lease.saturating_sub(3 * poll + 2 * error) / 2).max((poll / 2).saturating_sub(second)).max(second))
     }
 
-    pub fn hear(
-        &mut self,
-        responses: impl IntoIterator<Item = (Values, u8)>,
-        telemetry: Arc<Telemetry>,
-        moment: Moment,
-    ) {
+    pub fn hear(&mut self, said: Said, heard: &Heard, moment: Moment) {
         let Some(listed) = &self.listed else { return };
-        for (values, status) in responses {
-            self.ports.iter_mut().for_each(|port| port.hear_response(&values, status, moment.time()));
+        for port in &mut self.ports {
+            said.responses.iter().for_each(|(values, status)| port.hear_response(values, *status, moment.time()));
+            said.telemetry.iter().for_each(|telemetry| port.hear_telemetry(telemetry, &listed.row));
         }
-        self.telemetry = telemetry;
-        self.ports.iter_mut().for_each(|port| port.hear_telemetry(&self.telemetry, &listed.row));
+        // A device that has just come from another gateway may have been given a later one already.
+        self.telemetry = heard.of(listed.lfdi());
     }
 
     /// Gives the gateway each new sample that anyone can ask for. If the programs `have_changed`, so may the lives of the others.
