@@ -341,16 +341,16 @@ fn a_page_of_one_has_each_row_that_is_in_force_after_a_lease_has_ended_early() {
         let (mut client, rng) = (Client::new(habits), &mut fastrand::Rng::with_seed(0));
         let setpoint = |lease| Setpoint { version: 1, failsafe: 500, lease };
         server.write(OUTPUTS[0], setpoint(Some(Lease { value: 1291, expires: BEGIN + 3600 }))).unwrap();
-        let rows = [(BEGIN, BEGIN + 20, 106), (BEGIN + 20, BEGIN + 40, 50)];
+        let rows = [(BEGIN + 1, BEGIN + 20, 106), (BEGIN + 20, BEGIN + 40, 50)];
         let row = |(start, end, watts)| Period { start, end, stagger_s, values: [(OUTPUTS[0], watts)].into() };
         server.poll(BEGIN, &terms);
         server.set_schedule(rows.map(row).into()).unwrap();
-        server.poll(BEGIN + 2, &terms);
-        client.read(&mut server, BEGIN + 2, rng);
-        assert_eq!(client.values(BEGIN + 2)[&OUTPUTS[0]], 1291);
+        server.poll(BEGIN + 3, &terms);
+        client.read(&mut server, BEGIN + 3, rng);
+        assert_eq!(client.values(BEGIN + 3)[&OUTPUTS[0]], 1291);
 
         server.write(OUTPUTS[0], setpoint(None)).unwrap();
-        for (from, end, watts) in [(BEGIN + 3, BEGIN + 20, 106), rows[1], (BEGIN + 40, BEGIN + 50, 500)] {
+        for (from, end, watts) in [(BEGIN + 4, BEGIN + 20, 106), rows[1], (BEGIN + 40, BEGIN + 50, 500)] {
             for now in from..end {
                 server.poll(now, &terms);
                 client.read(&mut server, now, rng);
