@@ -87,6 +87,84 @@ test("a second team's program has its own tab and claim, and can be removed and 
   await cluster.command("remove", "market", "--yes");
 });
 
+const market = (kw, more = "") => `program market.
+table bus(id; controller) at controller. table home(id; bus) at bus.
+output limit(home; kw: number) at home take min.
+failsafe limit("h1", 5) if home("h1", _). limit("h1", ${kw}) if home("h1", _).
+${more}`;
+
+function deployMarket(text) {
+  cluster.write("market.rules", text);
+  return cluster.command("deploy", "market.rules", "--yes");
+}
+
+async function draft(tab, text) {
+  await page.goto(`${served.origin}/#/program/${tab}`);
+  await see(tab === "main" ? "table feeder" : `program ${tab}.`, page.locator(".editor"));
+  await page.getByRole("textbox", { name: "Program" }).press("ControlOrMeta+a");
+  await page.keyboard.insertText(text);
+}
+
+/** Whatever its effect. */
+async function confirm(name) {
+  await press(name);
+  await page.getByRole("dialog").waitFor();
+  await page.getByText("Working out its effect").waitFor({ state: "detached" });
+  const large = page.getByLabel("Go ahead with this large effect");
+  if (await large.count()) await large.check();
+  await press("Sign and save");
+}
+
+test("a draft in another program's tab takes its own program's file name, and cannot undo a deploy of that", async () => {
+  const dialog = page.getByRole("dialog");
+  await deployMarket(market(3));
+  await see("2 programs", page.getByTestId("in-force"));
+  await draft("main", market(3.5));
+  await see("This text is the program");
+  const shown = page.waitForResponse("**/v1/programs");
+  await deployMarket(market(2));
+  await shown;
+  await page.keyboard.insertText("// Typed since.");
+  await press("Deploy");
+  await see("another deploy was saved meanwhile", dialog);
+  await see(/^deploy market.rules$/, dialog);
+  assert.ok(await dialog.getByRole("button", { name: "Sign and save" }).isDisabled());
+  await press("Cancel");
+  await page.getByRole("button", { name: /^Base the draft on revision/ }).click();
+  await confirm("Deploy");
+  await page.getByRole("region", { name: "Program in force" }).waitFor();
+});
+
+test("a draft of a program that has been removed meanwhile says so, and can then be deployed", async () => {
+  await draft("market", market(2.5));
+  await cluster.command("remove", "market", "--yes");
+  await see(/was removed as revision \d+, after this draft was begun/);
+  await page.getByRole("button", { name: /^Base the draft on revision/ }).click();
+  await confirm("Deploy");
+  await see("2 programs", page.getByTestId("in-force"));
+});
+
+test("a removal that ends a schedule's effect is saved as it was previewed", async () => {
+  await deployMarket(market(3, 'schedule cap(home; kw: number) at home.\nlimit("h1", Kw) if cap("h1", Kw).'));
+  const [from, until] = [-1, 1].map((hours) => new Date(Date.now() + hours * 3_600_000).toISOString().slice(0, 19));
+  cluster.write("cap.csv", `home,from,until,kw\nh1,${from}Z,${until}Z,2\n`);
+  await cluster.command("schedule", "cap", "--from", "cap.csv", "--no-wait");
+  await page.reload();
+  await see("schedule cap", page.locator(".editor"));
+  await confirm("Remove");
+  await see("removed", page.getByRole("navigation", { name: "Programs" }));
+});
+
+test("in a narrow window, Why? opens in sight", async (t) => {
+  await page.setViewportSize({ width: 800, height: 600 });
+  t.after(() => page.setViewportSize({ width: 1280, height: 800 }));
+  await page.goto(`${served.origin}/#/grid/f1`);
+  await row("h1").getByRole("button", { name: "Why?" }).click();
+  await see(/^h1 /, page.getByRole("region", { name: "Why h1?" }));
+  const { y } = await page.getByRole("region", { name: "Why h1?" }).boundingBox();
+  assert.ok(y >= -1 && y < 300, `its top is at ${y}`);
+});
+
 test("Enter gives the stop, which is not confirmed by devices that are only sent it, acknowledge it or contradict it", async () => {
   await page.goto(`${served.origin}/#/overrides`);
   await page.getByPlaceholder("Reason").fill("a fire");

@@ -1,4 +1,4 @@
-import { useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useRef, useState } from "preact/hooks";
 import { PressingAlarms } from "../alarms/AlarmsView";
 import type { Devices, GridModel, Relation } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
@@ -76,6 +76,11 @@ function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live:
   const select = (inverter: string) => location.replace(feederLink(feeder.id, inverter, atMs));
   const pick = (atMs?: number) => location.replace(feederLink(feeder.id, selected, atMs));
   const state = feederState(summary);
+  // In a narrow window, "Why?" has no room beside the button that opens it.
+  const columns = useRef<HTMLDivElement>(null);
+  useEffect(() => {
+    if (selected) columns.current?.lastElementChild?.scrollIntoView({ block: "nearest" });
+  }, [selected]);
   return (
     <>
       <div class="title">
@@ -87,7 +92,7 @@ function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live:
           {feeder.baseKv && `${feeder.baseKv} kV, `}headed by {feeder.controller}
         </span>
       </div>
-      <div class="beside">
+      <div class={selected ? "beside chosen" : "beside"} ref={columns}>
         <div class="stack">
           <Figures summaries={[summary]} live={live} />
           <PressingAlarms feeder={feeder.id} />

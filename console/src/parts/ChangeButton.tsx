@@ -96,7 +96,7 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
   useLayoutEffect(() => setAccepted(false), [preview.value]);
   const needsTick = isGuarded && (preview.value?.is_large ?? true);
   // Only the facts that were shown. The keepers refuse it if another has got a row since.
-  const shelve = preview.value?.shelved ?? ["*"];
+  const shelve = preview.value?.shelved ?? ["(all but orders)"];
   return (
     <dialog ref={dialog} onClose={close} class={isGuarded ? "wide" : ""}>
       <h2>Change what the grid runs?</h2>
@@ -121,7 +121,6 @@ function Confirmation({ change, what, close }: { change: Change; what: string; c
       {needsTick && (
         <Tick isOn={isAccepted} set={setAccepted}>
           <b>{preview.value ? "Go ahead with this large effect" : "Go ahead without knowing its effect"}</b>
-          {!preview.value && ", even if it leaves saved facts without effect"}
         </Tick>
       )}
       <form method="dialog" class="actions">

@@ -1,4 +1,4 @@
-import { useEffect } from "preact/hooks";
+import { useEffect, useRef } from "preact/hooks";
 import type { Checked, Deploys, Diagnostic, Programs, ProgramText } from "../api/types";
 import { type Answer, useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Tag, withCode } from "../parts/basics";
@@ -11,7 +11,7 @@ import { PlanPanel } from "./PlanPanel";
 import { MAIN, namesOf, ProgramTabs } from "./ProgramTabs";
 import { ShadowPanel } from "./ShadowPanel";
 import { useCheck } from "./useCheck";
-import { useDraft } from "./useDraft";
+import { type Draft, useDraft } from "./useDraft";
 import { useEditor } from "./useEditor";
 
 /** `named` is the program that the address names. */
@@ -22,11 +22,7 @@ export function ProgramView({ named }: { named?: string }) {
   const names = namesOf(status, deploys.value?.editions ?? []);
   const likely = [named ?? "", ...(ownedBy(operator, "program") ?? []), ...(status.programs?.[MAIN] ? [MAIN] : [])];
   const name = likely.find((it) => names.includes(it)) ?? names[0] ?? MAIN;
-  const workbench = ({ programs, revision }: Programs) => {
-    const inForce = programs[name]?.in_force ?? { name: `${name}.rules`, text: `program ${name}.\n` };
-    const all = Object.values(programs).flatMap((it) => it.in_force ?? []);
-    return <Workbench key={name} {...{ name, inForce, all, revision, deploys }} />;
-  };
+  const workbench = (programs: Programs) => <Workbench key={name} {...{ name, deploys }} {...programs} />;
   return (
     <>
       <ProgramTabs {...{ names, status }} chosen={name} />
@@ -35,31 +31,45 @@ export function ProgramView({ named }: { named?: string }) {
   );
 }
 
-/** `inForce` is the program called `name` as of that `revision`, or a beginning for one that is not among `all` those in force. */
-type Props = { name: string; inForce: ProgramText; all: ProgramText[]; revision: number; deploys: Answer<Deploys> };
-
-function Workbench({ name, inForce, all, revision, deploys }: Props) {
+/** `name` is the program of this tab. A draft's own `program` line says which it would replace, and that may be any. */
+function Workbench({ name, programs, revision, deploys }: Programs & { name: string; deploys: Answer<Deploys> }) {
   const { operator, status } = useCluster();
   const { in_force: own, shadow } = status.programs?.[name] ?? {};
+  const all = Object.values(programs).flatMap((it) => it.in_force ?? []);
+  const textOf = (name: string) => programs[name]?.in_force ?? { name: `${name}.rules`, text: `program ${name}.\n` };
   // While there is only one program, that and the grid model go together.
   const isAlone = Boolean(own) && all.length === 1;
-  const last = isAlone ? status.program : own;
-  const [draft, setDraft] = useDraft(name, all, last?.revision ?? 0);
-  const present = { basedOn: revision, baseText: inForce.text };
-  // A draft has no grid model, so it can undo no change that has left the program as it was, nor its own deploy.
-  const base = draft && ![draft.baseText, draft.sentText].includes(inForce.text) ? draft : present;
-  const [program, basedOn] = [draft?.program ?? inForce, base.basedOn];
-  const edit = (program: ProgramText) => setDraft({ ...draft, ...base, program });
+  const [draft, setDraft] = useDraft(name, all, status.program?.revision ?? 0);
+  const baseTexts = Object.fromEntries(Object.entries(programs).map(([name, it]) => [name, it.in_force?.text]));
+  const present = { basedOn: revision, baseTexts };
+  const program = draft?.program ?? textOf(name);
+  const edit = (program: ProgramText) => setDraft({ ...(draft ?? present), program });
   const mayDiscard = () => !draft || confirm(`Discard your draft of ${draft.program.name}?`);
   const begin = (program: ProgramText) => mayDiscard() && setDraft({ ...present, program });
-  const overtaker = base === draft && last && last.revision > basedOn ? last : undefined;
   const mayEdit = may(operator, "operate");
   const onEdit = (text: string) => edit({ ...program, text });
   const { frame, editor } = useEditor("Program", program.text, mayEdit ? onEdit : undefined);
   const check = useCheck(mayEdit ? { program } : undefined);
   useEffect(() => editor?.mark(program.name, check.value?.diagnostics ?? []), [editor, check.value]);
 
-  const target = check.value?.program ?? name;
+  const lastTarget = useRef(name);
+  const target = check.value?.program ?? (draft ? lastTarget.current : name);
+  // The file's name follows the `program` line, unless the operator has given one.
+  useEffect(() => {
+    const isInherited = target !== lastTarget.current && draft?.program.name === textOf(lastTarget.current).name;
+    if (isInherited) edit({ ...program, name: textOf(target).name });
+    lastTarget.current = target;
+  }, [target]);
+
+  // A draft has no grid model, so it can undo no change that has left its program as it was, nor its own deploy.
+  const text = baseTexts[target];
+  const isBehind = draft && text !== draft.baseTexts?.[target] && (text === undefined || text !== draft.sentText);
+  const basedOn = isBehind ? draft.basedOn : revision;
+  const overtaker = deploys.value?.editions.findLast(
+    (it) => isBehind && it.program === target && it.revision > basedOn,
+  );
+  /** The draft, as if it had been begun from its program's present text. What it knows of the others stays. */
+  const caughtUp = (draft: Draft) => ({ ...draft, baseTexts: { ...draft.baseTexts, [target]: text } });
   const isReady = draft !== null && program.name.trim() !== "" && check.value?.accepted;
   const actions = (
     <span class="actions">
@@ -76,7 +86,7 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
         change={{ do: "shadow", program }}
         of={target}
         what={`shadow ${program.name}`}
-        disabled={!isReady || !!overtaker}
+        disabled={!isReady || !!overtaker || !deploys.value}
       >
         Run as shadow
       </ChangeButton>
@@ -85,7 +95,7 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
         of={target}
         what={`deploy ${program.name}`}
         disabled={!isReady}
-        onAsk={() => setDraft({ ...base, program, sentText: program.text })}
+        onAsk={() => draft && setDraft({ ...(isBehind ? draft : caughtUp(draft)), sentText: program.text })}
         primary
       >
         Deploy
@@ -100,13 +110,12 @@ function Workbench({ name, inForce, all, revision, deploys }: Props) {
   return (
     <div class="halves">
       <Panel title={draft ? "Draft" : own ? "Program in force" : "Not in force"} aside={actions}>
-        {overtaker && (
+        {draft && overtaker && (
           <Notice tone="warning">
-            <b>{overtaker.name}</b> was deployed as revision {overtaker.revision}, after this draft was begun. Deploying
-            the draft could undo that, so it would be refused. Take what is new into the draft, or discard it.{" "}
-            <button onClick={() => setDraft({ program, basedOn: overtaker.revision })}>
-              Base the draft on revision {overtaker.revision}
-            </button>
+            <b>{overtaker.name ?? target}</b> was {overtaker.name ? "deployed" : "removed"} as revision{" "}
+            {overtaker.revision}, after this draft was begun. Deploying the draft could undo that, so it would be
+            refused. Take what is new into the draft, or discard it.{" "}
+            <button onClick={() => setDraft(caughtUp(draft))}>Base the draft on revision {overtaker.revision}</button>
           </Notice>
         )}
         {draft && target !== name && (

@@ -6,11 +6,11 @@ const KEY = "poletop draft and its base";
 /** How the rules begin that the keepers add to a program for the outputs that it leaves. */
 const LEFT_OUTPUTS = "\n// Added by `--leave ";
 
-/** `basedOn` is the revision whose program was on the screen when it was begun, and `baseText` is that program. */
+/** `basedOn` is the revision that was on the screen when it was begun, and `baseTexts` are all its programs, by name. */
 export type Draft = {
   program: ProgramText;
   basedOn: number;
-  baseText?: string;
+  baseTexts?: Record<string, string | undefined>;
   /** What it was when "Deploy" was last pressed. It may be edited before the page learns that this is in force. */
   sentText?: string;
 };
