@@ -1,7 +1,7 @@
 //! The file `format`, which keeps a historian out of a later release's folder.
 //!
-//! It would take what it cannot read there for damage, and write over it. A new column or field needs no new format, so
-//! long as a file that lacks it can still be read.
+//! It would take what it cannot read there for damage, and write over it. It also rewrites files without the columns
+//! that it does not know. So even a new column or field needs a new format.
 
 use std::fs;
 use std::io::{ErrorKind, Write};
@@ -10,8 +10,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 const HEADING: &str = "poletop history ";
-/// A folder with no such file is of the first.
-const FORMAT: u32 = 1;
+/// A folder with no such file is of the first. The second adds the causes of lost energy, so it reads the first as it is.
+const FORMAT: u32 = 2;
 
 pub fn check(folder: &Path) -> Result<()> {
     let path = folder.join("format");
@@ -21,14 +21,14 @@ pub fn check(folder: &Path) -> Result<()> {
     };
     let text = String::from_utf8_lossy(&bytes);
     let found = text.strip_prefix(HEADING).and_then(|number| number.trim_end().parse::<u32>().ok());
-    if let Some(found) = found {
-        ensure!(
-            found == FORMAT,
-            "it is of another format: {} says {found}, and this release's is {FORMAT}. It is not damaged, and has not \
-             been changed. Start the release that wrote it, or a later one",
-            path.display()
-        );
-    } else {
+    let found = found.unwrap_or(1);
+    ensure!(
+        found <= FORMAT,
+        "it is of another format: {} says {found}, and this release's is {FORMAT}. It is not damaged, and has not \
+         been changed. Start the release that wrote it, or a later one",
+        path.display()
+    );
+    if found < FORMAT {
         // A full disk must not keep the alarms from being served.
         super::columns::replace(&path, |mut file| Ok(writeln!(file, "{HEADING}{FORMAT}")?)).ok();
     }
@@ -40,4 +40,12 @@ fn a_format_that_cannot_be_read_is_not_taken_for_the_first() {
     let folder = tempfile::tempdir().unwrap();
     std::os::unix::fs::symlink("format", folder.path().join("format")).unwrap();
     assert!(check(folder.path()).is_err());
+}
+
+#[test]
+fn an_earlier_folder_is_closed_to_its_own_release_once_it_is_opened() {
+    let (folder, heading) = (tempfile::tempdir().unwrap(), |format| format!("{HEADING}{format}\n"));
+    fs::write(folder.path().join("format"), heading(1)).unwrap();
+    check(folder.path()).unwrap();
+    assert_eq!(fs::read_to_string(folder.path().join("format")).unwrap(), heading(FORMAT));
 }
