@@ -27,6 +27,8 @@ const BEFORE: Records = TableDefinition::new("records");
 const LAST_SEEN: TableDefinition<(), &str> = TableDefinition::new("migrated to 4");
 /// A log that a release of format 4 replaced. The history lists its changes.
 const SET_ASIDE: Records = TableDefinition::new("records 4, set aside");
+/// From a migration until it has trimmed the archive: the first revision of the log that it has set aside.
+const TO_TRIM: TableDefinition<(), u64> = TableDefinition::new("archive to trim");
 
 pub struct RecordStore {
     file: Store,
@@ -38,14 +40,15 @@ pub struct RecordStore {
 enum Found {
     #[default]
     Nothing,
-    Todays(Vec<Vec<u8>>),
+    /// With any [`TO_TRIM`].
+    Todays(Vec<Vec<u8>>, Option<u64>),
     /// An error is the archive's, and says nothing against this file.
     Earlier(io::Result<Migrated>),
 }
 
 impl RecordStore {
     pub fn new(folder: &Path) -> RecordStore {
-        let tables = super::names(&[&RECORDS, &FORMAT4, &BEFORE, &LAST_SEEN, &SET_ASIDE]);
+        let tables = super::names(&[&RECORDS, &FORMAT4, &BEFORE, &LAST_SEEN, &SET_ASIDE, &TO_TRIM]);
         RecordStore { file: Store::at(folder.join("keeper.redb"), tables), has_set_aside: false }
     }
 
@@ -59,23 +62,32 @@ impl RecordStore {
         };
         let archived =
             |revisions| Ok(archive()?.newest(revisions, usize::MAX, usize::MAX)?.into_iter().rev().collect());
-        let Migrated { record, unreadable, set_aside_from } =
-            match self.file.first_read(|database| find(database, keeper, archived), &alarm)? {
-                Found::Nothing => return Ok(Vec::new()),
-                Found::Todays(records) => return Ok(records),
-                Found::Earlier(migrated) => migrated?,
-            };
-        if unreadable > 0 {
-            alarm(format!("the last {unreadable} records that an earlier release left on its disk could not be read"));
-        }
-        let Some(record) = record else { return Ok(Vec::new()) };
-        self.file.with_database(|database| write(database, &record, true))?;
-        if let Some(first) = set_aside_from {
+        let (records, to_trim) = match self.file.first_read(|database| find(database, keeper, archived), &alarm)? {
+            Found::Nothing => return Ok(Vec::new()),
+            Found::Todays(records, to_trim) => (records, to_trim),
+            Found::Earlier(migrated) => {
+                let Migrated { record, unreadable, set_aside_from } = migrated?;
+                if unreadable > 0 {
+                    alarm(format!(
+                        "the last {unreadable} records that an earlier release left on its disk could not be read"
+                    ));
+                }
+                let Some(record) = record else { return Ok(Vec::new()) };
+                self.file.with_database(|database| write(database, &record, true, set_aside_from))?;
+                tracing::info!("the keeper's store has been migrated to format {DISK_FORMAT}");
+                (vec![record], set_aside_from)
+            }
+        };
+        if let Some(first) = to_trim {
             self.has_set_aside = true;
             archive()?.remove(first..u64::MAX)?;
+            self.file.with_database(|database| {
+                let transaction = database.begin_write()?;
+                transaction.delete_table(TO_TRIM)?;
+                Ok(transaction.commit()?)
+            })?;
         }
-        tracing::info!("the keeper's store has been migrated to format {DISK_FORMAT}");
-        Ok(vec![record])
+        Ok(records)
     }
 
     /// Returns once it is synced.
@@ -84,12 +96,15 @@ impl RecordStore {
         if replace && self.file.database.is_none() {
             self.file.first_read(|_| Ok(()), alarm)?;
         }
-        self.file.with_database(|database| write(database, record, replace))
+        self.file.with_database(|database| write(database, record, replace, None))
     }
 }
 
-fn write(database: &Database, record: &[u8], replace: bool) -> Result<(), redb::Error> {
+fn write(database: &Database, record: &[u8], replace: bool, to_trim: Option<u64>) -> Result<(), redb::Error> {
     let transaction = database.begin_write()?;
+    if let Some(first) = to_trim {
+        transaction.open_table(TO_TRIM)?.insert((), first)?;
+    }
     if replace {
         transaction.delete_table(RECORDS)?;
     }
@@ -107,7 +122,7 @@ fn find(
 ) -> Result<Found, redb::Error> {
     let records = rows(&database.begin_read()?, RECORDS, |_, record| record.to_vec())?;
     if !records.is_empty() {
-        return Ok(Found::Todays(records));
+        return Ok(Found::Todays(records, rows(&database.begin_read()?, TO_TRIM, |(), first| first)?.pop()));
     }
     match earlier_logs(database)?.migrate(keeper, archived) {
         Ok(migrated) => Ok(Found::Earlier(Ok(migrated))),

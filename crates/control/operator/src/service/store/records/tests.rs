@@ -45,7 +45,7 @@ fn a_migration_that_is_cut_off_after_any_write_loses_nothing() {
             fs::write(&file, &bytes).unwrap();
             let backend = HeldBack::new(CheckedFile::open(&file).unwrap());
             let database = Database::builder().create_with_backend(backend.clone()).unwrap();
-            write(&database, &record, true).unwrap();
+            write(&database, &record, true, None).unwrap();
             let is_all = backend.cut_off_after(count);
             drop((database, backend));
 
@@ -151,6 +151,23 @@ fn archived_changes_of_a_log_that_is_set_aside_are_listed_and_can_be_saved_again
 
     assert!(String::from_utf8_lossy(&read(&folder).unwrap()[0]).contains("by ann: put tag inverter=i1"));
     assert_eq!(Archive::open(folder.path()).unwrap().find("wo-17").unwrap(), None);
+}
+
+#[test]
+fn a_migration_that_is_cut_off_before_it_trims_the_archive_is_finished_at_the_next_start() {
+    let folder = with_two_logs(1, 2);
+    let [operator, what, statement] = ["ann", "put tag inverter=i1", r#"["wo-17",{}]"#].map(String::from);
+    let (revision, previous, signature) = (1_000_000_900, 1_000_000_899, Vec::new());
+    let record = Record { revision, previous, unix_s: 0, operator, what, statement, signature };
+    Archive::open(folder.path()).unwrap().add(vec![record]).unwrap();
+    let obstacle = folder.path().join("history.set-aside");
+    fs::create_dir(&obstacle).unwrap();
+    assert!(RecordStore::new(folder.path()).read("s1", drop).is_err());
+    fs::remove_dir(obstacle).unwrap();
+
+    assert!(sets_a_log_aside(&folder));
+    assert_eq!(Archive::open(folder.path()).unwrap().find("wo-17").unwrap(), None);
+    assert!(!sets_a_log_aside(&folder));
 }
 
 #[test]
