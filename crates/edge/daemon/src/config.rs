@@ -1,5 +1,7 @@
 //! One controller's configuration file. `docs/operations.md` describes each field.
 
+use std::fs::File;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -79,6 +81,12 @@ impl Config {
         read().with_context(|| format!("cannot use the configuration {}", path.display()))
     }
 
+    /// With what the grid decides taken from `fresh`, and the board's own settings kept.
+    pub fn renewed_by(self, fresh: Config) -> Config {
+        let Config { listen, api, keepers, contacts, .. } = fresh;
+        Config { listen, api, keepers, contacts, ..self }
+    }
+
     pub fn save(&self, path: &Path) -> Result<()> {
         save_whole(path, self)
     }
@@ -97,9 +105,17 @@ impl Peer {
     }
 }
 
-/// A full disk leaves the old file as it was. That may have settings which were made by hand.
+/// Neither a full disk nor a power cut leaves half a file in place of the old one. That may have settings which were made by
+/// hand. A first file is not waited for, since `init` writes thousands.
 pub(crate) fn save_whole(path: &Path, config: &impl Serialize) -> Result<()> {
-    let draft = path.with_extension("draft");
-    let saved = std::fs::write(&draft, toml::to_string(config)?).and_then(|()| std::fs::rename(draft, path));
-    saved.with_context(|| format!("cannot write {}", path.display()))
+    let (draft, text) = (path.with_extension("draft"), toml::to_string(config)?);
+    let save = || {
+        let mut file = File::create(&draft)?;
+        file.write_all(text.as_bytes())?;
+        if path.exists() {
+            file.sync_data()?;
+        }
+        std::fs::rename(&draft, path)
+    };
+    save().with_context(|| format!("cannot write {}", path.display()))
 }

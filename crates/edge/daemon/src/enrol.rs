@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail, ensure};
 use poletop_trust::{Certificate, PrivateKey, Role, install};
+use serde::Serialize;
 
 use crate::{Config, config, gateway};
 
@@ -64,7 +65,7 @@ fn request(name: &str, folder: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A configuration that the board has already is kept, since it may have settings of its own.
+/// A configuration that the board has already may have settings of its own, so only its addresses are renewed.
 fn accept(signed: &Path, folder: &Path) -> Result<()> {
     let pem = read(&signed.join(CERTIFICATE_FILE))?;
     let certificate = Certificate::parse(&pem).with_context(|| format!("cannot use {}", signed.display()))?;
@@ -86,8 +87,10 @@ fn accept(signed: &Path, folder: &Path) -> Result<()> {
     };
     if !own.exists() {
         install(&own, &read(&sent)?)?;
-    } else if sent.exists() && read(&own)? != read(&sent)? {
-        eprintln!("warning: {} is kept, and differs from {}", own.display(), sent.display());
+    } else if sent.exists() && is_gateway {
+        renew([&own, &sent], gateway::Config::read, |own, sent| gateway::Config { contacts: sent.contacts, ..own })?;
+    } else if sent.exists() {
+        renew([&own, &sent], Config::read, Config::renewed_by)?;
     }
     install(&credentials, &key.with(&pem)?.pem())?;
     if *source == key_file {
@@ -98,6 +101,23 @@ fn accept(signed: &Path, folder: &Path) -> Result<()> {
     let Certificate { identity, generation, trust, .. } = certificate;
     println!("{} is ready for {identity}, with a key of generation {generation}.", own.display());
     println!("It trusts the authority {}.", trust.fingerprint());
+    Ok(())
+}
+
+fn renew<C: Clone + PartialEq + Serialize>(
+    [own, sent]: [&Path; 2],
+    read: fn(&Path) -> Result<C>,
+    join: fn(C, C) -> C,
+) -> Result<()> {
+    let (old, fresh) = (read(own)?, read(sent)?);
+    let new = join(old.clone(), fresh.clone());
+    if new != old {
+        install(own, &toml::to_string(&new)?)?;
+        println!("{} has new addresses, which count from the next start.", own.display());
+    }
+    if new != fresh {
+        eprintln!("warning: {} is kept but for its addresses, and differs from {}", own.display(), sent.display());
+    }
     Ok(())
 }
 

@@ -165,7 +165,7 @@ fn update_config(path: &Path, fresh: Config) -> Result<()> {
     if !path.exists() {
         return fresh.save(path);
     }
-    let (old, Config { listen, api, keepers, contacts, .. }) = (Config::read(path)?, fresh);
-    let new = Config { listen, api, keepers, contacts, ..old.clone() };
+    let old = Config::read(path)?;
+    let new = old.clone().renewed_by(fresh);
     if new == old { Ok(()) } else { new.save(path) }
 }
