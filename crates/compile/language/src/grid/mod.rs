@@ -106,7 +106,7 @@ impl Grid {
                 record[at] = number.checked_sub(1).map_or(column, &value);
             }
         }
-        *sheet = Arc::new(Sheet::from_records(sheet.source().name.clone(), records).expect("it was well-formed"));
+        *sheet = Arc::new(sheet.with_records(records).expect("it was well-formed"));
     }
 
     /// The rows that only this grid has, and those that only the new one has, by file.

@@ -78,6 +78,14 @@ impl Sheet {
         Sheet::parse(name, Sheet::lines(b',', records))
     }
 
+    /// Another edition of this file. It keeps the separator, by which a point in a number may be in doubt.
+    pub fn with_records<'a>(
+        &self,
+        records: impl IntoIterator<Item = impl IntoIterator<Item = &'a str>>,
+    ) -> Result<Sheet, Diagnostics> {
+        Sheet::parse(self.name.clone(), Sheet::lines(if self.has_semicolons() { b';' } else { b',' }, records))
+    }
+
     /// The text of these records.
     pub fn lines<'a>(separator: u8, records: impl IntoIterator<Item = impl IntoIterator<Item = &'a str>>) -> String {
         let records = Vec::from_iter(records.into_iter().map(Vec::from_iter));

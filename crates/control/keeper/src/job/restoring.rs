@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::leave::Leave;
-use poletop_language::{Diagnostic, Diagnostics, Gateways, Sheet, counted};
+use poletop_language::{Diagnostic, Diagnostics, Gateways, counted};
 use poletop_plan::{Contact, NodeId, Revision};
 
 use super::{Job, Planner, Product, leaving, moving};
@@ -46,7 +46,10 @@ fn with_addresses_of(keepers: &[Contact], model: &Arc<GridModel>) -> Result<Arc<
         return Ok(model.clone());
     }
     let mut files = BTreeMap::from_iter(grid.sheets.iter().map(|(name, it)| (name.clone(), it.text().to_owned())));
-    files.insert("controller".to_owned(), Sheet::lines(b',', [sheet.header().collect()].into_iter().chain(rows)));
+    files.insert(
+        "controller".to_owned(),
+        sheet.with_records([sheet.header().collect()].into_iter().chain(rows))?.text().to_owned(),
+    );
     Ok(Arc::new(GridModel::new(files)))
 }
 

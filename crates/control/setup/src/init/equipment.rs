@@ -113,6 +113,10 @@ fn cell<'a>(row: Row<'a>, column: &str) -> Option<&'a str> {
 /// It is read as the file's other numbers are.
 fn number<T: FromStr>(row: Row, column: &str) -> Result<Option<T>> {
     let parse = |cell: &str| {
+        ensure!(
+            !(row.sheet.has_semicolons() && conventions::may_group_thousands(cell)),
+            "in a file with semicolons, the point in its `{column}`, `{cell}`, may group thousands: take it out, or add a zero"
+        );
         let number =
             conventions::number(cell).ok().with_context(|| format!("its `{column}`, `{cell}`, is no number"))?;
         number

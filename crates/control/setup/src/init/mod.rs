@@ -22,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 pub use gateways::{GatewayPlan, plan_gateways};
 pub use keys::{Board, Issued, Keys};
 pub use layout::Layout;
-use poletop_language::{Gateways, Grid, Sheet};
+use poletop_language::{Gateways, Grid};
 use poletop_trust::{Access, Authority, Identity, Profile};
 use rayon::prelude::*;
 
@@ -190,7 +190,7 @@ pub fn with_addresses<'a>(grid: &'a Grid, addresses: impl Iterator<Item = &'a st
     let rows = addresses
         .enumerate()
         .map(|(row, address)| sheet.row(row).enumerate().filter_map(kept).chain([address]).collect());
-    let sheet = Sheet::from_records("controller.csv".to_owned(), [header].into_iter().chain(rows))?;
+    let sheet = sheet.with_records([header].into_iter().chain(rows))?;
     let mut grid = grid.clone();
     grid.sheets.insert("controller".to_owned(), Arc::new(sheet));
     Ok(grid)
