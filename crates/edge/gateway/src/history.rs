@@ -146,7 +146,11 @@ impl History {
         let ports = outputs.ports().iter().zip(told).zip(0..);
         for ((port, told), output) in ports.filter(|((port, _), _)| CURTAILING.contains(&&*port.name)) {
             let known = port.control(now).filter(|_| !port.is_hold() && inspection.failure(port).is_none());
-            let limit = known.map(|it| Limit { kw: inspection.in_force(port, it.0), cause: cause(port, it), output });
+            // An override that only raises a limit withholds nothing.
+            let blamed = |it: (Number, Control)| {
+                cause(port, it.1, holding(port, it).find(|held| held.allowed.at_most == Some(it.0)))
+            };
+            let limit = known.map(|it| Limit { kw: inspection.in_force(port, it.0), cause: blamed(it), output });
             if has_more || limit != *told {
                 sensors.note_limit(now, &port.device, output, limit.clone());
                 *told = limit;
@@ -178,7 +182,7 @@ impl History {
             if holding(port, (written, control)).next().is_some() {
                 tally.overridden += watched;
             }
-            let cause = cause(port, (written, control));
+            let cause = cause(port, control, holding(port, (written, control)).next());
             if !port.is_hold() && tally.causes.last() != Some(&cause) {
                 tally.causes.retain(|earlier| *earlier != cause);
                 tally.causes.push(cause);
@@ -328,10 +332,13 @@ impl History {
         Page { boot: self.boot, to_unix_ms, inputs, outputs, periods, has_more: false }
     }
 
-    /// All that may be uncollected, if that is due to be saved. No later start could date it if the historian has never called.
+    /// All that may be uncollected, if that is due to be saved. Until the historian calls, only a trusted clock can date it. That is
+    /// done for the first hour alone, to spare the flash of a gateway that has no historian.
     pub fn take_unsaved(&mut self, devices: &Devices) -> Option<Page> {
-        let is_due = std::mem::take(&mut self.must_be_saved) && self.to_unix_ms.is_some();
-        is_due.then(|| self.page_of(self.after(self.asked_after).cloned().collect(), devices))
+        std::mem::take(&mut self.must_be_saved).then_some(())?;
+        let by_its_clock = devices.sensors.to_unix_ms().filter(|_| self.count as usize <= PERIODS_KEPT);
+        let to_unix_ms = self.to_unix_ms.or(by_its_clock)?;
+        Some(Page { to_unix_ms, ..self.page_of(self.after(self.asked_after).cloned().collect(), devices) })
     }
 }
 
@@ -341,8 +348,8 @@ fn holding(port: &Port, (written, control): (Number, Control)) -> impl Iterator<
     port.overrides.iter().filter(move |it| is_bounded && it.allowed.is_bounded_at(written))
 }
 
-fn cause(port: &Port, (written, control): (Number, Control)) -> Cause {
-    match (holding(port, (written, control)).next(), control) {
+fn cause(port: &Port, control: Control, held: Option<&Arc<Override>>) -> Cause {
+    match (held, control) {
         (Some(held), _) => Cause::Override(held.name.as_str().into()),
         (None, Control::Failsafe | Control::Lapsed) => Cause::Failsafe(port.winning_program()),
         (None, _) => Cause::Rules(port.winning_program()),

@@ -518,6 +518,11 @@ impl Sensors {
         let day = Number::from_integer(seconds.div_euclid(86_400)).ok()?;
         Some([day, Number::try_from(seconds.rem_euclid(86_400) * 1_000_000 / 3_600).ok()?])
     }
+
+    /// Added to the gateway's clock, it gives milliseconds since 1970. `None` unless it trusts its time.
+    pub fn to_unix_ms(&self) -> Option<i64> {
+        self.calendar.map(|it| it.unix_ms - it.at.0.div_euclid(1_000))
+    }
 }
 
 impl Sensor {
