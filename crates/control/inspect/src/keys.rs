@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 
 use poletop_controller::inspect::Question;
 use poletop_keeper::Snapshot;
+use poletop_language::Gateways;
+use poletop_plan::NodeId;
 
 use crate::api::KeysInUse;
 use crate::post::PATIENCE;
+use crate::survey::Picture;
 use crate::{Error, Inspector};
 
 impl Inspector {
@@ -31,9 +34,34 @@ impl Inspector {
         for (name, inquiry) in asked_apart {
             generations.insert(name, inquiry.survey().map(|survey| survey.key_generation.0));
         }
+        generations.extend(self.keys_of_the_idle(&picture));
         for name in snapshot.revoked_names() {
             generations.remove(name);
         }
         Ok(KeysInUse { generations })
+    }
+
+    /// Of the gateways that run and have no work yet. Any row may have one, so a silent one cannot be told from none.
+    fn keys_of_the_idle(&self, picture: &Picture) -> Vec<(String, Option<u32>)> {
+        let (world, mut homes) = (picture.world, BTreeMap::new());
+        let cell = |table: &str, id: &str, column: &str| {
+            let (sheet, row) = world.deployed.find(table, "id", id)?;
+            Some(sheet.cell(row, sheet.column(column)?))
+        };
+        let all = Gateways::of_all_devices(&world.deployed);
+        for (&(table, id), name) in all.iter().filter(|(_, name)| world.site_with(NodeId::of(name)).is_none()) {
+            let home = match table {
+                "controller" => Some(id),
+                _ => cell(table, id, "controller").or_else(|| cell("bus", cell(table, id, "bus")?, "controller")),
+            };
+            homes.extend(home.map(|home| (name, NodeId::of(home))));
+        }
+        let placed = |(name, &home): (&&String, &NodeId)| {
+            Some((NodeId::of(name), world.index_of(home.home_site())?, Some(home)))
+        };
+        let idle = self.ask_the_idle(picture, homes.iter().filter_map(placed));
+        let generation =
+            |name: &String| Some((name.clone(), Some(idle.report(NodeId::of(name))?.report.key_generation.0)));
+        homes.into_keys().filter_map(generation).collect()
     }
 }

@@ -7,6 +7,7 @@ use poletop_operator::{Change, Client, printable};
 use poletop_setup::init::{Issued, Keys, Layout};
 
 use crate::columns::some_of;
+use crate::guard::RECENT_RECORDS;
 use crate::saving::Saving;
 
 #[derive(clap::Subcommand)]
@@ -87,10 +88,23 @@ impl Issue {
 
 impl Retire {
     fn run(self) -> Result<ExitCode> {
-        match self.check_the_nodes() {
+        match self.check_the_nodes().and_then(|()| self.check_the_spelling()) {
             Ok(()) => self.saving.save_and_sign_again(Change::RetireKeys { name: self.name, below: self.below }),
             Err(error) => self.saving.give_up(error),
         }
+    }
+
+    /// The keepers do not know whom the authority has certified, so they cannot refuse a misspelt name.
+    fn check_the_spelling(&self) -> Result<()> {
+        let Some(name) = self.name.as_ref().filter(|_| self.operator) else { return Ok(()) };
+        let history = self.saving.client()?.history(Some(RECENT_RECORDS));
+        if !history.is_ok_and(|it| it.records.iter().any(|record| record.operator == *name)) {
+            eprintln!(
+                "warning: nobody named {} is known to have saved a change lately. Check the spelling.",
+                printable(name)
+            );
+        }
+        Ok(())
     }
 
     fn is_of_a_keeper(&self, client: &Client) -> Result<bool> {
