@@ -136,7 +136,7 @@ class Operator:
         for home, output in self.orders:
             self.run("delete", "order", f"home={home}", f"output={output}", "--no-wait")
         if self.scheduled_until:
-            self.run("schedule", "plan", "--clear")
+            self.run("schedule", "plan", "--clear", "--yes")
         self.orders, self.scheduled_until = set(), {}
 
 

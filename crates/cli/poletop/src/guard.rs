@@ -14,8 +14,8 @@ use crate::commands::table_of_differences;
 pub const HEADING: &str = "Going ahead";
 /// With `--yes` the preview is only for the record, and must not hold up a rollback in an emergency.
 const PATIENCE_WITH_YES: Duration = Duration::from_secs(5);
-/// A request that is being repeated is looked for among so many of the newest records.
-const RECENT_RECORDS: usize = 1_000;
+/// A request that is being repeated, or an operator's name, is looked for among so many of the newest records.
+pub const RECENT_RECORDS: usize = 1_000;
 
 /// What came of looking at a change before sending it.
 #[derive(Default)]
@@ -32,6 +32,8 @@ pub struct Guard<'a> {
     /// The request id that the operator gave, if any.
     pub id: Option<&'a str>,
     pub yes: bool,
+    /// The facts that `yes` lets lose their effect.
+    pub shelve: &'a [String],
     /// Show the preview only if there is a question to ask about it.
     pub is_quiet: bool,
 }
@@ -44,7 +46,6 @@ impl Review {
         let change = change.based_on(based_on.or(shown.map(|preview| preview.replaces.unwrap_or(0))).or(self.began_at));
         match shown {
             Some(preview) if !yes => change.shelving(preview.shelved.clone()),
-            _ if yes => change.shelving_all(),
             _ => change,
         }
     }
@@ -96,9 +97,14 @@ impl Guard<'_> {
             let said = doubt.iter().filter(|_| asks || self.yes).flat_map(|doubt| doubt.lines().map(str::to_owned));
             preview.iter().flat_map(lines).chain(said).for_each(|line| eprintln!("{}", printable(&line)));
         }
+        let released = preview.iter().flat_map(|it| &it.released);
+        let unnamed =
+            String::from_iter(released.filter(|it| !self.shelve.contains(it)).map(|it| format!(" --shelve {it}")));
         let objection = match doubt {
             Some(_) if asks => (!ask()).then(|| "It was not confirmed.".to_owned()),
-            Some(doubt) if !self.yes => Some(format!("{doubt}\nTo go ahead, repeat it with --yes.")),
+            Some(doubt) if !self.yes || !unnamed.is_empty() => {
+                Some(format!("{doubt}\nTo go ahead, repeat it with --yes{unnamed}."))
+            }
             _ => None,
         };
         Review { preview, objection, began_at: None }

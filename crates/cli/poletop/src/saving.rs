@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use anyhow::bail;
 use poletop_inspect::api::Preview;
+use poletop_language::leave::ALL_OTHERS;
 use poletop_language::{NamedRow, counted};
 use poletop_operator::{Change, Client, Outcome, age_of, printable};
 use serde::Serialize;
@@ -44,10 +45,12 @@ pub struct FactRow {
 #[derive(clap::Args)]
 #[command(next_help_heading = HEADING)]
 pub struct Consent {
-    /// Go ahead without asking, even if its effect on the setpoints is large or cannot be worked out, or if it leaves
-    /// saved facts without effect
+    /// Go ahead without asking, even if its effect on the setpoints is large or cannot be worked out
     #[arg(long, short)]
     pub yes: bool,
+    /// With --yes: a fact, schedule or override that operators have saved, and that this may leave without effect
+    #[arg(long, value_name = "NAME", requires = "yes", value_parser = one_name)]
+    shelve: Vec<String>,
     /// What becomes of an output that this drops: a number or a column of its devices' table to hold it at, or
     /// `unwritten` to let it stay at its fail-safe. `unwritten` also accepts an output that some driver cannot write
     #[arg(long, value_name = "OUTPUT=VALUE", value_parser = output_and_value)]
@@ -56,6 +59,10 @@ pub struct Consent {
     /// [default: the one that its preview shows]
     #[arg(long, value_name = "REVISION")]
     based_on: Option<u64>,
+}
+
+fn one_name(text: &str) -> Result<String, &'static str> {
+    if text == ALL_OTHERS { Err("give --shelve once for each name") } else { Ok(text.to_owned()) }
 }
 
 fn output_and_value(text: &str) -> Result<(String, String), &'static str> {
@@ -70,6 +77,13 @@ struct Shown<'a, T> {
     effect: Option<T>,
     #[serde(skip_serializing_if = "Option::is_none")]
     preview: Option<Preview>,
+}
+
+impl Consent {
+    fn to(&self, change: Change) -> anyhow::Result<Change> {
+        let change = change.leaving(by_name(self.leave.clone())?).based_on(self.based_on);
+        Ok(if self.yes { change.shelving_all_but_other_orders(&self.shelve) } else { change })
+    }
 }
 
 impl Saving {
@@ -87,8 +101,14 @@ impl Saving {
     /// Shows what a deploy, a rollback or a promotion would do, and asks if that is much. Gives the change to save.
     /// If it is not confirmed, saving it will send nothing, and will say why.
     pub fn guard(&mut self, change: Change, consent: Consent) -> anyhow::Result<Change> {
-        let (change, client) = (change.leaving(by_name(consent.leave)?).based_on(consent.based_on), self.client()?);
-        let guard = Guard { client: &client, id: self.id.as_deref(), yes: consent.yes, is_quiet: self.cluster.json };
+        let (change, client) = (consent.to(change)?, self.client()?);
+        let guard = Guard {
+            client: &client,
+            id: self.id.as_deref(),
+            yes: consent.yes,
+            shelve: &consent.shelve,
+            is_quiet: self.cluster.json,
+        };
         self.review = guard.review(&change);
         Ok(self.review.bind(change, consent.based_on, consent.yes))
     }
@@ -101,8 +121,14 @@ impl Saving {
         consent: Consent,
         look: impl FnOnce() -> (Option<String>, Option<u64>),
     ) -> anyhow::Result<Change> {
-        let (change, client) = (change.leaving(by_name(consent.leave)?).based_on(consent.based_on), self.client()?);
-        let guard = Guard { client: &client, id: self.id.as_deref(), yes: consent.yes, is_quiet: self.cluster.json };
+        let (change, client) = (consent.to(change)?, self.client()?);
+        let guard = Guard {
+            client: &client,
+            id: self.id.as_deref(),
+            yes: consent.yes,
+            shelve: &consent.shelve,
+            is_quiet: self.cluster.json,
+        };
         let mut shown = None;
         self.review = guard.confirm(|| {
             let (doubt, revision) = look();

@@ -12,6 +12,7 @@ mod devices;
 mod doubts;
 mod drafts;
 mod excerpts;
+mod failsafes;
 mod feeders;
 mod idle;
 mod keys;

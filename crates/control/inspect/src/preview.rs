@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
 use itertools::Itertools;
 use poletop_keeper::{Change, ProgramText, Shelved, Snapshot};
-use poletop_language::{Gateways, Grid, Program, counted, length_of_time};
+use poletop_language::{Gateways, Grid, Program, Relation, counted, length_of_time};
 use poletop_plan::ProgramName;
 
 use crate::api::{Computed, Effect, Preview, Source};
-use crate::released::released;
+use crate::failsafes::loosened_failsafes;
+use crate::readings::oldest_usable;
+use crate::released::{Released, released};
 use crate::shadow::{Compared, largest_differences, missing};
 use crate::world::Prepared;
 use crate::{Error, Inspector};
@@ -57,12 +59,15 @@ impl Inspector {
         for name in names.iter().filter(|name| texts(name)[0] != texts(name)[1]) {
             let named = [snapshot, &after].map(|it| it.programs().checked().iter().find(|it| it.name == *name));
             preview.summary.extend(times(named));
+            for sentence in named[1].into_iter().flat_map(|it| shorter_lives(it, snapshot.programs().checked())) {
+                preview.is_large = true;
+                preview.summary.push(sentence);
+            }
         }
-        for Shelved { fact, what } in after.shelved_since(snapshot) {
+        for Shelved { fact, what, .. } in after.shelved_since(snapshot) {
             preview.shelved.push(fact);
             preview.undoes(what + ".");
         }
-        preview.summary.extend(after.schedules_dropped_since(snapshot));
         if let Some(revision) =
             names.first().filter(|_| is_promotion).and_then(|it| snapshot.program_changed_after_the_shadow(it))
         {
@@ -91,12 +96,22 @@ impl Inspector {
             preview.summary.push(format!("Its effect is not known{why}."));
             return Ok(Preview { is_large: true, ..preview });
         }
+        for (output, pairs) in loosened_failsafes(&both) {
+            let unit = both[1].iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
+            let effect = effect(pairs.into_iter().map(|pair| pair.map(Some)));
+            let (moved, by) = (counted(effect.moved, "device"), amount(effect.up + effect.down));
+            preview.is_large |= effect.is_large;
+            preview
+                .summary
+                .push(format!("The fail-safe of {output} would be looser at {moved}, by {by} {unit} in all."));
+        }
         let Compared { pairs, live, freshness, unseen } = self.compare(world, both.clone());
         for (output, pairs) in &pairs.iter().chunk_by(|((output, _), _)| output) {
             let unit = both.iter().rev().flatten().find_map(|it| unit_of(it, output)).unwrap_or_default();
             preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });
         }
-        if let Some(sentence) = released([snapshot, &after], &pairs, &both, &live) {
+        if let Some(Released { facts, sentence }) = released([snapshot, &after], &world.grid, &pairs, &both, &live) {
+            preview.released = facts;
             preview.undoes(sentence);
         }
         preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);
@@ -143,6 +158,26 @@ fn times([before, after]: [Option<&Program>; 2]) -> Vec<String> {
         format!("The lease would go from {} to {}.{meanwhile}", length_of_time(old), length_of_time(new))
     });
     change.into_iter().chain(after.into_iter().flat_map(Program::times_in_words)).collect()
+}
+
+/// The inputs that a program in force declares to be slower than this one allows. A reading that has just come does not show that.
+fn shorter_lives<'a>(program: &'a Program, in_force: &'a [Program]) -> impl Iterator<Item = String> {
+    program.relations.iter().filter(|it| it.kind.is_input()).filter_map(move |input| {
+        let table_of = |program: &'a Program, it: &Relation| Some(&program.relations[it.device_table()?].name);
+        let is_same = |other, it: &Relation| {
+            it.known_name() == input.known_name() && table_of(other, it) == table_of(program, input)
+        };
+        let same = in_force.iter().flat_map(|other| other.relations.iter().filter(move |it| is_same(other, it)));
+        let (declared, allowed) = (same.filter_map(|it| it.fresh).max()?, oldest_usable(program, input));
+        let [was, would_be] = [declared, allowed].map(length_of_time);
+        let name = &input.name;
+        (allowed < declared).then(|| {
+            format!(
+                "A reading of `{name}` may now be {was} old. For {} it would be missing after {would_be}.",
+                program.name
+            )
+        })
+    })
 }
 
 impl Preview {
@@ -216,6 +251,8 @@ fn effect(pairs: impl Iterator<Item = [Option<Computed>; 2]>) -> Effect {
         effect.to_failsafe += usize::from(fails([before, after]));
         if after.is_none() {
             effect.dropped += usize::from(before.is_some());
+        } else if before.is_none() {
+            effect.added += 1;
         } else {
             effect.up += (new - old).max(0.0);
             effect.down += (old - new).max(0.0);
@@ -238,19 +275,25 @@ fn are_many(some: usize, all: usize) -> bool {
 }
 
 /// As in "limit: 96 of 150 setpoints would move, down by 412.5 kw in all."
-fn sentence(Effect { output, unit, devices, moved, to_failsafe, dropped, up, down, .. }: &Effect) -> String {
+fn sentence(Effect { output, unit, devices, moved, to_failsafe, added, dropped, up, down, .. }: &Effect) -> String {
     let mut text = format!("{output}: {moved} of {} would move", counted(*devices, "setpoint"));
     let ways = [("down", down), ("up", up)].into_iter().filter(|(_, by)| **by > 0.0);
-    let ways = ways.map(|(way, by)| format!("{way} by {by:.*} {unit}", if *by < 10.0 { 3 } else { 1 })).join(" and ");
+    let ways = ways.map(|(way, by)| format!("{way} by {} {unit}", amount(*by))).join(" and ");
     if !ways.is_empty() {
         text += &format!(", {ways} in all");
     }
-    for (count, fate) in [(to_failsafe, "go to the fail-safe"), (dropped, "no longer be set")] {
+    for (count, fate) in
+        [(to_failsafe, "go to the fail-safe"), (added, "begin to be set"), (dropped, "no longer be set")]
+    {
         if *count > 0 {
             text += &format!("; {count} would {fate}");
         }
     }
     text + "."
+}
+
+fn amount(value: f64) -> String {
+    format!("{value:.*}", if value < 10.0 { 3 } else { 1 })
 }
 
 #[cfg(test)]
@@ -280,6 +323,30 @@ mod tests {
     fn a_held_output_that_neither_program_sets_does_not_move() {
         let effect = effect([[None, None]].into_iter());
         assert_eq!((effect.dropped, effect.is_large), (0, false));
+    }
+
+    #[test]
+    fn a_device_that_nothing_sets_does_not_rise_from_zero() {
+        let effect = effect([[None, Some(Computed { value: 3.0, source: Source::Rule })]].into_iter());
+        let effect = Effect { output: "limit".into(), ..effect };
+        assert_eq!(sentence(&effect), "limit: 1 of 1 setpoint would move; 1 would begin to be set.");
+        assert!(effect.is_large);
+    }
+
+    #[test]
+    fn an_input_that_loses_its_fresh_is_named() {
+        let program = |fresh: &str| {
+            let text = format!(
+                "table unit(id; controller) at controller. input heat(unit; c: number) at unit {fresh}.
+                output out(unit; n: number) at unit. failsafe out(U, 0) if unit(U, _). out(U, C) if heat(U, C)."
+            );
+            poletop_language::check("heat.rules", &text).unwrap()
+        };
+        let count = |old, new| shorter_lives(&program(new), &[program(old)]).count();
+        assert_eq!(
+            [count("fresh 5 min", ""), count("fresh 5 min", "fresh 5 min"), count("", "fresh 5 min")],
+            [1, 0, 0]
+        );
     }
 
     #[test]

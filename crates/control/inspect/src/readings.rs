@@ -79,6 +79,21 @@ impl Inspector {
     /// From the surveys, which have all that each gateway reads. Gateways for which the program in force has no work are
     /// in no survey, and are asked now.
     pub(crate) fn read(&self, picture: &Picture, program: &Program, devices: &[Device]) -> Live {
+        self.read_within(picture, program, devices, |_| Duration::MAX)
+    }
+
+    /// As [`Inspector::read`], without those that are too old for this program. A gateway keeps them for the most patient one.
+    pub(crate) fn read_to_run(&self, picture: &Picture, program: &Program, devices: &[Device]) -> Live {
+        self.read_within(picture, program, devices, |input| oldest_usable(program, input))
+    }
+
+    fn read_within(
+        &self,
+        picture: &Picture,
+        program: &Program,
+        devices: &[Device],
+        oldest: impl Fn(&Relation) -> Duration,
+    ) -> Live {
         let (world, relations) = (picture.world, &program.relations);
         let inputs = || devices.iter().filter(|device| relations[device.relation].kind.is_input());
         let idle = inputs().filter(|device| world.sites[device.site].gateway(device.gateway).is_none());
@@ -111,6 +126,7 @@ impl Inspector {
                 true => state(program, &world.program, report, relation, id),
                 false => reading(program, report, relation, id),
             };
+            let reading = reading.filter(|it| Duration::from_millis(it.age_ms.into()) <= oldest(input));
             // Counted from the question, so that an age errs old.
             let aged =
                 |it: Reading| Reading { age_ms: it.age_ms.saturating_add(asked.elapsed().as_millis() as u32), ..it };
@@ -124,6 +140,11 @@ impl Inspector {
 /// have gone to a standby, whose survey was taken too early to show that, so there is time for this survey and for that one's age.
 pub fn may_count(survey: &Survey, gateway: NodeId, lease: Duration) -> bool {
     survey.silences_s.get(&gateway).is_some_and(|&seconds| Duration::from_secs(seconds.into()) < lease + 2 * PATIENCE)
+}
+
+/// The greatest age of a reading on which a setpoint of this program may rest.
+pub fn oldest_usable(program: &Program, input: &Relation) -> Duration {
+    input.fresh.unwrap_or(program.timing.promised_age())
 }
 
 /// The state that the gateway would have under this program. It stays if its name and columns do, clamped to its new

@@ -74,7 +74,7 @@ impl Inspector {
         let (picture, mut unseen) = (self.survey(world, 0..world.sites.len()), BTreeSet::new());
         let mut read = |prepared: &Prepared, is_in_force: bool| {
             let (relations, devices) = (&prepared.program().relations, devices_as_placed_now(world, prepared));
-            let live = self.read(&picture, prepared.program(), &devices);
+            let live = self.read_to_run(&picture, prepared.program(), &devices);
             let mut lacking = lacking(prepared, &devices, &picture, &live);
             let stranded = if is_in_force { Vec::new() } else { self.stranded(world, &picture, prepared) };
             for Device { relation, id, .. } in stranded {
@@ -287,8 +287,8 @@ pub fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
     let difference =
         |((output, device), [in_force, shadow]): (_, [_; 2])| Difference { output, device, in_force, shadow };
     let mut differences: Vec<_> = different.map(difference).collect();
-    let value = |computed: Option<Computed>| computed.map_or(0.0, |computed| computed.value);
-    let size = |it: &Difference| (value(it.shadow) - value(it.in_force)).abs();
+    // A device that nothing sets may be at any value.
+    let size = |it: &Difference| it.shadow.zip(it.in_force).map_or(f64::INFINITY, |(a, b)| (a.value - b.value).abs());
     differences.sort_by(|a, b| size(b).total_cmp(&size(a)));
     differences.truncate(most);
     differences

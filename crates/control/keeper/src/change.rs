@@ -67,7 +67,8 @@ pub enum Change {
         /// one program, that and the grid model count as one.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         based_on: Option<u64>,
-        /// The facts whose rows it may leave without effect. The name `*` stands for all.
+        /// The facts whose rows it may leave without effect. The name `*` stands for all, and `(all but orders)` for all but
+        /// the facts, schedules and overrides that operators have saved.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         shelve: Vec<String>,
     },
@@ -416,6 +417,11 @@ impl Change {
             *shelve = facts;
         }
         self
+    }
+
+    /// Allows the loss of these, and of whatever no operator has saved to hold devices.
+    pub fn shelving_all_but_other_orders(self, named: &[String]) -> Change {
+        self.shelving(named.iter().cloned().chain([crate::job::ALL_BUT_ORDERS.to_owned()]).collect())
     }
 
     pub fn shelving_all(self) -> Change {

@@ -71,7 +71,7 @@ def trespass(s: Stage) -> None:
         ["put", "order_main", f"feeder={feeder}", "n=11111"],
         ["put", "tag", f"inverter={inverter}"],
         ["grid", "put", "inverter", f"id={inverter}", "rated_kw=1"],
-        ["schedule", "envelope", "--clear"],
+        ["schedule", "envelope", "--clear", "--yes"],
         ["override", "mine", "limit", "--at-most", 5, "--on", f"feeder/{feeder}", "--reason", "work"],
         ["lift", "stop", "--force"],
         ["revoke", "--operator", "ann"],

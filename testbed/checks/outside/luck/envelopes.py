@@ -117,7 +117,7 @@ def files(poletop: str) -> Findings:
             yield f"it reads {what}", bool(re.search(r"2030-06-21.17:00.*2030-06-21.17:05.*3\.5\b", shown)), done.stderr
         else:
             yield f"it refuses {what}", done.returncode != 0 and "3.5" not in shown, done.stderr or done.stdout + shown
-        street.run("schedule envelope --clear --no-wait")
+        street.run("schedule envelope --clear --no-wait --yes")
     Path("day.csv").write_bytes(plain)
     yield "a viewer cannot save one", street.run(f"schedule envelope --from day.csv {zone}", "view").returncode != 0, ""
 
@@ -199,7 +199,7 @@ def faults(poletop: str) -> Findings:
         street.start(*nodes)
         yield street.gets(f"all lose power just after a save, and {lost} and the field their disks", "i0", kw, since, 20)
     street.network.isolate(["bus/a"])
-    street.must("schedule envelope --clear --no-wait")
+    street.must("schedule envelope --clear --no-wait --yes")
     sleep(3)
     street.network.heal()
     yield street.gets("a gateway that was cut off hears of a clearing", "i0", FREE, now(), also=kw)

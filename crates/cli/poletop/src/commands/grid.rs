@@ -88,7 +88,6 @@ impl Row {
         let (header, row): (Vec<_>, Vec<_>) =
             self.cells.iter().map(|(name, cell)| (name.as_str(), cell.as_str())).unzip();
         let change = change([(self.table, Sheet::lines(b',', [header, row]))].into()).insisting(insist);
-        let change = if consent.yes { change.shelving_all() } else { change };
         let change = saving.confirm(change, consent, || (None, None))?;
         saving.save(change)
     }

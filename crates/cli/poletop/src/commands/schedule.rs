@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow, bail, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::tz::TimeZone;
 use poletop_language::{Program, counted};
@@ -15,6 +15,7 @@ use serde::Serialize;
 
 use crate::cluster::{local_time, span};
 use crate::columns::align;
+use crate::guard::{ask, can_ask};
 use crate::saving::{Saving, exit_code, remark, tell};
 
 /// `--json` has the rest.
@@ -45,8 +46,8 @@ pub struct Schedule {
     /// End as soon as it is saved, without waiting for the gateways to have it
     #[arg(long, requires = "what", conflicts_with = "of")]
     no_wait: bool,
-    /// Save it even if gateways follow saves that the keepers have lost, which they then drop
-    #[arg(long, short, requires = "from")]
+    /// Clear it without asking. With --from: save it even if gateways follow saves that the keepers have lost, which they then drop
+    #[arg(long, short, requires = "what", conflicts_with = "of")]
     yes: bool,
     /// Withdraw all its rows
     #[arg(long, requires = "name", group = "what")]
@@ -101,7 +102,10 @@ impl Schedule {
             };
         }
         if self.clear {
-            return self.save(&client, Change::ClearSchedule { relation }, true);
+            return match self.confirm_clearing(&client, &relation) {
+                Ok(()) => self.save(&client, Change::ClearSchedule { relation }, true),
+                Err(error) => self.saving.give_up(error),
+            };
         }
         let mut all = client.schedules(self.most_named())?;
         all.schedules.retain(|it| self.name.as_ref().is_none_or(|name| *name == it.name));
@@ -122,6 +126,19 @@ impl Schedule {
             })?,
         };
         Ok(ExitCode::SUCCESS)
+    }
+
+    /// Rows that are over hold nothing, but only the gateways' clocks can say so.
+    fn confirm_clearing(&self, client: &Client, name: &str) -> anyhow::Result<()> {
+        let saved = if self.yes { Vec::new() } else { client.schedules(0)?.schedules };
+        let Some(it) = saved.iter().find(|it| it.name == name && it.rows > 0) else { return Ok(()) };
+        let (rows, devices) = (counted(it.rows, "row"), counted(it.devices, "device"));
+        let until = local_time(it.until_unix_s * 1_000);
+        let doubt = format!("{name} has {rows} for {devices}, until {until}. None would hold its device any more.");
+        ensure!(can_ask(), "{doubt}\nTo go ahead, repeat it with --yes.");
+        remark(&doubt);
+        ensure!(ask(), "It was not confirmed.");
+        Ok(())
     }
 
     fn most_named(&self) -> usize {

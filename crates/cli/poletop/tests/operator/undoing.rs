@@ -18,7 +18,7 @@ fn last_change(cluster: &Cluster) -> Value {
 }
 
 #[test]
-fn a_change_of_program_that_lifts_one_tag_needs_yes() {
+fn a_change_of_program_that_lifts_one_tag_must_name_it() {
     let cluster = start();
     let pumps = (0..30).fold("id,controller\n".to_owned(), |text, nth| format!("{text}p{nth},a\n"));
     cluster.write("cluster/grid/pump.csv", &pumps);
@@ -31,8 +31,13 @@ fn a_change_of_program_that_lifts_one_tag_needs_yes() {
     cluster.says("put tag pump=p1");
     cluster.assert_fails("rollback", 1, "`tag pump=p1` would lose its effect");
     cluster.assert_fails("deploy but_p1.rules", 1, "no longer hold 1 setpoint, such as limit(p1)");
+    cluster.write("toothless.rules", &format!("{TAGS} limit(P, 10) if tag(P)."));
+    for change in ["deploy but_p1.rules", "deploy toothless.rules", "rollback 1"] {
+        cluster.assert_fails(&format!("{change} --yes"), 1, "--yes --shelve tag");
+        cluster.assert_fails(&format!("{change} --yes --shelve lid"), 1, "--shelve tag");
+    }
     cluster.says("deploy but_p2.rules");
-    cluster.says("rollback 1 --yes");
+    cluster.says("rollback 1 --yes --shelve tag");
 }
 
 #[test]

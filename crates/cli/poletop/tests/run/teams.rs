@@ -72,7 +72,7 @@ fn three_teams_deploy_apart_and_why_shows_whose_claim_has_won() {
 
     let preview = village.refusal("remove thermal");
     assert!(preview.contains("limit: 1 of 150 setpoints would move, up by"), "{preview}");
-    village.say("remove thermal --yes");
+    village.say("remove thermal --yes --shelve export_cap --shelve queue");
     village.won_by("market", 2);
     village.say("rollback --program thermal --yes");
     village.won_by("thermal", 3);

@@ -26,9 +26,12 @@ pub struct Preview {
     pub differences: Vec<Difference>,
     /// The effect in plain sentences, with what could not be seen.
     pub summary: Vec<String>,
-    /// The facts with rows that would lose their effect. The keepers refuse the change unless its `shelve` names them.
+    /// The facts, schedules and overrides that would lose their effect. The keepers refuse the change unless its `shelve` names them.
     #[serde(default)]
     pub shelved: Vec<String>,
+    /// The facts that hold some setpoint now, and would let it go. Only the readings show that, so the keepers do not refuse it.
+    #[serde(default)]
+    pub released: Vec<String>,
     /// What it would undo of the work of others, in plain sentences. Each is in `summary` too, and makes the effect large.
     #[serde(default)]
     pub undone: Vec<String>,
@@ -49,6 +52,9 @@ pub struct Effect {
     pub moved_far: usize,
     /// Those that would go from a rule to their fail-safe.
     pub to_failsafe: usize,
+    /// Those that nothing sets now. What such a device does is not known, so they are in neither `up` nor `down`.
+    #[serde(default)]
+    pub added: usize,
     /// Those that the program would no longer set. They are in neither `up` nor `down`.
     pub dropped: usize,
     /// The sum of all rises, and that of all falls. Neither is negative.

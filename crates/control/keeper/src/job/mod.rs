@@ -43,7 +43,7 @@ pub use self::sealing::Sealed;
 use self::sealing::Sealer;
 use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
-pub(crate) use self::shelving::{consent_to, loss_of_effect, shelved};
+pub(crate) use self::shelving::{ALL_BUT_ORDERS, consent_to, loss_of_effect, shelved};
 pub use self::transfer::Transfer;
 pub use self::trial::check_central_run;
 use self::trial::{Trials, is_remade};

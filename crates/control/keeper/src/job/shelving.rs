@@ -22,7 +22,12 @@ pub struct Shelved {
     pub fact: String,
     /// Which rows and why, in one clause.
     pub what: String,
+    /// Whether operators have saved it to hold devices, as a tag, an envelope or an override.
+    pub is_an_order: bool,
 }
+
+/// Among the names of what a change may shelve, it stands for all that is no [order](Shelved::is_an_order).
+pub const ALL_BUT_ORDERS: &str = "(all but orders)";
 
 pub(super) fn check(
     before: &Content,
@@ -40,10 +45,12 @@ pub(super) fn check(
 
 /// Refuses those that the operator has not allowed.
 pub fn consent_to(mut shelved: Vec<Shelved>, allowed: &[String]) -> Result<(), Diagnostics> {
-    shelved.retain(|shelved| !allowed.iter().any(|it| it == ALL_OTHERS || *it == shelved.fact));
-    let refuse = |Shelved { fact, what }| {
+    let allows = |name: &str| allowed.iter().any(|it| it == name);
+    shelved.retain(|it| !(allows(ALL_OTHERS) || allows(&it.fact) || !it.is_an_order && allows(ALL_BUT_ORDERS)));
+    let refuse = |Shelved { fact, what, is_an_order }| {
+        let flags = if is_an_order { format!("--yes --shelve {fact}") } else { "--yes".to_owned() };
         Diagnostic::error(what)
-            .help(format!("to go ahead, confirm it: with `--yes`, or in the API with `\"shelve\": [\"{fact}\"]`"))
+            .help(format!("to go ahead, confirm it: with `{flags}`, or in the API with `\"shelve\": [\"{fact}\"]`"))
     };
     if shelved.is_empty() { Ok(()) } else { Err(Diagnostics(shelved.into_iter().map(refuse).collect())) }
 }
@@ -98,10 +105,13 @@ pub fn shelved(before: &Content, after: &Content) -> Vec<Shelved> {
         let line = line_for(rows.first()?).filter(|_| !Effect::of(old, fact).is_none())?;
         losing(fact, &rows, "", &format!(" wherever the new condition of the rule on line {line} fails"))
     };
+    let has_a_put = |name: &str| {
+        declared_facts(&old).any(|fact| fact.name == name && has_a_put(&counted_on(fact, &old_model, before)))
+    };
     declared_facts(&old)
         .filter_map(|fact| shelved(fact).or_else(|| pairs().find_map(|pair| narrowed(fact, pair))))
         .chain(super::undoing::undone(before, after))
-        .chain(loosened(olds, news))
+        .chain(loosened(olds, news, has_a_put))
         .collect()
 }
 
@@ -112,11 +122,15 @@ fn losing(fact: &Relation, rows: &[Layer], part: &str, how: &str) -> Option<Shel
         0 => format!("`{first}` would lose {part}its effect{how}"),
         more => format!("`{first}` and {} would lose {part}their effect{how}", counted(more, "other row")),
     };
-    Some(Shelved { fact: fact.name.clone(), what })
+    Some(Shelved { fact: fact.name.clone(), what, is_an_order: has_a_put(rows) })
+}
+
+fn has_a_put(rows: &[Layer]) -> bool {
+    rows.iter().any(|row| row.put.is_some())
 }
 
 /// The facts and schedules that would not hold a device in fail-safe, unless that is so already.
-fn loosened(old: &[Program], new: &[Program]) -> Vec<Shelved> {
+fn loosened(old: &[Program], new: &[Program], has_a_put: impl Fn(&str) -> bool) -> Vec<Shelved> {
     let [old, new] = [old, new].map(|programs| {
         BTreeSet::from_iter(programs.iter().flat_map(|program| {
             let name = move |relation: usize| &program.relations[relation].name;
@@ -126,6 +140,7 @@ fn loosened(old: &[Program], new: &[Program]) -> Vec<Shelved> {
     let shelved = |&(fact, output): &(&String, &String)| Shelved {
         fact: fact.clone(),
         what: format!("`{fact}` would have no effect in fail-safe, since `{output}` has no `take`"),
+        is_an_order: has_a_put(fact),
     };
     new.difference(&old).map(shelved).collect()
 }

@@ -64,7 +64,7 @@ pub(super) fn undone(before: &Content, after: &Content) -> Vec<Shelved> {
             if all.len() == 1 { String::new() } else { format!(" and {}", counted(all.len() - 1, "other row")) };
         let what =
             format!("`grid {verb} {}`{others} would be undone by this grid model", spell(&last.table, last.row()));
-        Shelved { fact: last.table.clone(), what }
+        Shelved { fact: last.table.clone(), what, is_an_order: false }
     };
     lacking.chunk_by(|a, b| a.table == b.table).map(describe).collect()
 }

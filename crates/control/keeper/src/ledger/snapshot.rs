@@ -48,6 +48,9 @@ pub struct Snapshot {
     /// Another process is not sent them.
     #[serde(skip)]
     pub schedules: SavedSchedules,
+    /// The names of those that have any rows.
+    #[serde(default)]
+    scheduled: Vec<String>,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
     /// The slices of the plan in force. There are none if this keeper has yet to compile it.
@@ -149,6 +152,7 @@ impl Ledger {
             overrides: Arc::default(),
             unnumbered: self.overrides.unnumbered.clone(),
             schedules: SavedSchedules::default(),
+            scheduled: self.schedules.all.keys().map(|(name, _)| name.to_string()).collect(),
             sealed: Default::default(),
             history,
             certificates,
@@ -245,6 +249,7 @@ impl Snapshot {
             unnumbered: Vec::new(),
             deployed_unix_s: Vec::new(),
             schedules: self.schedules.clone(),
+            scheduled: self.scheduled.clone(),
             history,
             certificates,
             time,
@@ -283,16 +288,18 @@ impl Snapshot {
         let schedules = &super::Schedules::default();
         let overruled = overruled_anew(&overrides, contents.map(|content| Orders { content, schedules, now_s: 0 }));
         let lost = overruled.into_iter().map(|it| it.shelved).chain(escaped(&overrides, contents));
-        crate::job::shelved(&earlier.content, &self.content).into_iter().chain(lost).collect()
+        let facts = crate::job::shelved(&earlier.content, &self.content).into_iter();
+        facts.chain(lost).chain(self.schedules_dropped_since(earlier)).collect()
     }
 
-    /// A sentence for each schedule that this program heeds less than the earlier one. Only the leader knows if it has rows to come.
-    pub fn schedules_dropped_since(&self, earlier: &Snapshot) -> Vec<String> {
+    /// Each schedule with rows that this program heeds less than the earlier one. Only the leader knows if they are all over.
+    fn schedules_dropped_since(&self, earlier: &Snapshot) -> impl Iterator<Item = Shelved> {
         let (old, new) = (earlier.programs().checked(), self.programs().checked());
-        let schedules = earlier.content.overview().into_iter().flat_map(|it| &it.relations);
-        let schedules = schedules.filter(|it| it.role == poletop_language::Role::Schedule);
-        let losses = schedules.filter_map(|it| Some((&it.name, crate::job::loss_of_effect(old, new, &it.name)?)));
-        losses.map(|(name, why)| format!("Any saved rows of `{name}` would lose their effect, since {why}.")).collect()
+        earlier.scheduled.iter().filter_map(move |name| {
+            let why = crate::job::loss_of_effect(old, new, name)?;
+            let what = format!("Any saved rows of `{name}` would lose their effect, since {why}");
+            Some(Shelved { fact: name.clone(), what, is_an_order: true })
+        })
     }
 
     /// The revision of the last deploy that changed this program after its shadow was stored, if any did.

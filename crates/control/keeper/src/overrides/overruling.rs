@@ -192,7 +192,10 @@ pub fn overruled_anew(overrides: &[Vec<&Piece>], [before, after]: [Orders; 2]) -
             if !its.is_empty() {
                 let (owner, name) = (printable(&terms.owner), printable(&terms.name));
                 let what = format!("the override {name} would {}. It is {owner}'s", after.moving(terms, &fact, &its));
-                all.push(Overruled { is_brought_under: its.keys().any(is_new), shelved: Shelved { fact, what } });
+                all.push(Overruled {
+                    is_brought_under: its.keys().any(is_new),
+                    shelved: Shelved { fact, what, is_an_order: true },
+                });
             }
         }
     }
@@ -221,7 +224,7 @@ pub fn escaped(overrides: &[Vec<&Piece>], [before, after]: [&Content; 2]) -> Vec
             if role == Role::Hold { "it is declared `hold`".to_owned() } else { format!("that is now in `{table}`") };
         let Override { name, owner, output, .. } = terms;
         let what = format!("{owner}'s override {name} would no longer bound `{output}` at {id}, since {why}");
-        Some(Shelved { fact: name.clone(), what: printable(&what) })
+        Some(Shelved { fact: name.clone(), what: printable(&what), is_an_order: true })
     };
     overrides.iter().filter_map(escaped).collect()
 }

@@ -17,7 +17,7 @@ def story(poletop):
     for name, (*earlier, short, next_begins, last) in FILES.items():
         spans = [*zip(earlier, [*earlier[1:], next_begins if WITHOUT else short], strict=True), (next_begins, last)]
         write(f"{name}.csv", "inverter,from,until,kw", *(f"i1,{begin},{end},3" for begin, end in spans))
-        c.must("schedule envelope --clear")
+        c.must("schedule envelope --clear --yes")
         if c.show(f"schedule envelope --from {name}.csv --zone UTC").returncode == 0:
             *_, before, after = c.ask("schedule envelope --of i1")["rows"]
             if gap := after["from_unix_s"] - before["until_unix_s"]:

@@ -19,7 +19,7 @@ def story(poletop):
     faults, zone = [], "America/Phoenix" if WITHOUT else "America/Chicago"
     cluster = Yard(poletop, {"pv1": ""}, SCHEDULED)
     for days in ("2041-11-02", "2041-11-03", "2041-11-04"), ("2041-03-09", "2041-03-10", "2041-03-11"):
-        cluster.run("schedule envelope --clear")
+        cluster.run("schedule envelope --clear --yes")
         text = "inverter,from,kw\n" + "".join(f"pv1,{day},{kw}\n" for kw, day in enumerate(days, 1))
         write("envelope.csv", text)
         done = cluster.run(f"schedule envelope --from envelope.csv --zone {zone} --each 1d --no-wait")

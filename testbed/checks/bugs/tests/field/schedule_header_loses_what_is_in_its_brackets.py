@@ -30,7 +30,7 @@ def story(poletop):
         if yard.run(f"schedule envelope --from envelope.csv --no-wait {options}").returncode == 0:
             if MEANT not in (saved := yard.must("schedule envelope --of pv1").splitlines()[-1]):
                 wrong.append(f"`{header}` with `{cells}` and `{options}` is saved as {saved}")
-            yard.must("schedule envelope --clear --no-wait")
+            yard.must("schedule envelope --clear --no-wait --yes")
     size(len(wrong))
     return wrong
 

@@ -30,7 +30,7 @@ def story(poletop):
         write("envelope.csv", f"inverter,from,kw,{column}", f"pv1,{start},500,{cell}")
         if yard.run("schedule envelope --from envelope.csv --no-wait --each 1h --zone UTC").returncode == 0:
             wrong.append(f"with `{column}` of `{cell}`: {yard.must('schedule envelope --of pv1').splitlines()[-1]}")
-            yard.must("schedule envelope --clear --no-wait")
+            yard.must("schedule envelope --clear --no-wait --yes")
     size(len(wrong))
     return wrong
 

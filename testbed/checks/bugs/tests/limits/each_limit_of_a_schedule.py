@@ -40,7 +40,7 @@ def story(poletop):
     yield from tried(c, "a put after a restart", "put cap inverter=i0_0 kw=1 --timeout 90s")
     if c.must("schedule envelope --of i72_4") != before:
         yield "rows were lost at the restart"
-    yield from tried(c, "clearing", "schedule envelope --clear --no-wait")
+    yield from tried(c, "clearing", "schedule envelope --clear --no-wait --yes")
 
 
 main(story)

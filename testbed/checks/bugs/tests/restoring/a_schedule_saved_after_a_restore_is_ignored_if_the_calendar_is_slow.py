@@ -55,7 +55,7 @@ def story(poletop):
     sleep(2)
     done, is_followed = save(2)
     if done.returncode == 0 and not is_followed:
-        cluster.show("schedule envelope --clear --no-wait")
+        cluster.show("schedule envelope --clear --no-wait --yes")
         sleep(2)
         cluster.show("status")
         yield f"an envelope of 2 kW was saved, and the inverter still has {cluster.record.held('inverter/i1')} kW"

@@ -20,7 +20,7 @@ def story(poletop):
     cluster.must("restore night.backup --yes")
     if not WITHOUT and not until(lambda: "LOST      inverter/i1" in cluster.must("status"), 15, 0.5):
         yield "`status` does not name the inverter that follows the lost rows"
-    cluster.show("schedule envelope --clear")
+    cluster.show("schedule envelope --clear --yes")
     if not until(lambda: a.computed("inverter/i1") == 100, 12):
         yield "the inverter follows a row that `--clear` does not withdraw"
 

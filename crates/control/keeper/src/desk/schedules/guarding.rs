@@ -63,7 +63,7 @@ fn voided(old: &Linked, new: &Linked, schedules: &Schedules, now_s: i64) -> Vec<
             let why = loss.unwrap_or_else(|| "they do not fit its new declaration".to_owned());
             let what =
                 format!("saved rows of `{name}`, as for `{}`, would lose their effect, since {why}", printable(device));
-            all.push(Shelved { fact: name.to_string(), what });
+            all.push(Shelved { fact: name.to_string(), what, is_an_order: true });
         }
     }
     all
