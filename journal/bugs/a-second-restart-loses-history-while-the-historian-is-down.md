@@ -6,6 +6,8 @@
 
 **Cause.** `take_unsaved` in `crates/edge/gateway/src/history.rs` saves nothing until the historian has called this start, since only its questions date the periods. That is so even if the gateway trusts its clock.
 
-**Fix.** Open.
+**Fix.** Until the historian calls, a gateway that trusts its clock dates what it saves by that clock. One that does not has nothing that joins two starts' clocks, so its run is still a gap, and the manual now says so. Curing that needs the hosts to tell the time.
+
+**Cost.** A gateway with a trusted clock and no historian writes its history file once a minute for the first 70 minutes of each start.
 
 **Test.** The story `a_second_restart_loses_history_while_the_historian_is_down`.

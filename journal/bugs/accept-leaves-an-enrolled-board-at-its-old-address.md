@@ -6,6 +6,8 @@
 
 **Cause.** `accept` in `crates/edge/daemon/src/enrol.rs` keeps the board's whole configuration, where `update_config` of `init` renews `listen`, `api`, the keepers and the contacts.
 
-**Fix.** Open.
+**Fix.** `init` and `accept` share `Config::renewed_by`. A gateway's `accept` renews its contacts. It still only warns if a gateway's equipment differs, since the board lacks the earlier grid that tells a hand's edits from the grid's.
+
+**Cost.** A file whose addresses change loses its comments, as with `init`.
 
 **Test.** The story `accept_leaves_an_enrolled_board_at_its_old_address`.

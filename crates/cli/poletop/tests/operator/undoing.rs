@@ -71,3 +71,20 @@ fn a_delete_ends_one_row_and_says_which_is_back() {
     );
     assert_eq!(cluster.json("facts")["facts"][0]["row"], json!({"pump": "p1", "kw": "5"}));
 }
+
+#[test]
+fn a_preview_shows_a_looser_failsafe_and_clearing_a_schedule_asks() {
+    let cluster = start();
+    let capped = format!("{TAGS} schedule cap(pump; kw: number) at pump optional. limit(P, Kw) if cap(P, Kw).");
+    cluster.write("cluster/grid/pump.csv", "id,controller\np1,a\n");
+    cluster.write("capped.rules", &capped);
+    cluster.write("loose.rules", &capped.replace("failsafe limit(P, 0)", "failsafe limit(P, 10)"));
+    let in_hours =
+        |hours: i64| jiff::Timestamp::from_second(jiff::Timestamp::now().as_second() + 3_600 * hours).unwrap();
+    cluster.write("cap.csv", &format!("pump,from,until,kw\np1,{},{},2\n", in_hours(1), in_hours(2)));
+    cluster.says("deploy capped.rules --grid cluster/grid");
+    cluster.assert_fails("deploy loose.rules", 1, "The fail-safe of limit would be looser at 1 device, by 10.0 kw");
+    cluster.says("schedule cap --from cap.csv --no-wait");
+    cluster.assert_fails("schedule cap --clear --no-wait", 1, "cap has 1 row for 1 device");
+    cluster.says("schedule cap --clear --no-wait --yes");
+}
