@@ -45,7 +45,7 @@ def story(poletop):
     save(1.05)
     needs(lambda: set(c.values().values()) == {1.05}, "the first rows")
     write("fixed.rules", FIXED)
-    c.must("deploy fixed.rules --yes")
+    c.must("deploy fixed.rules --yes --shelve cap")
     needs(lambda: set(c.values().values()) == {1}, "the fixed limit")
     sleep(6)
     c.must("deploy --shadow first.rules")
