@@ -173,7 +173,7 @@ fn a_deploy_warns_of_what_it_leaves_behind() {
     let village = Village::start("");
     let warnings = |rules: &str| {
         village.write("next.rules", rules);
-        village.json::<Value>("deploy next.rules --yes")["warnings"].as_str().unwrap().to_owned()
+        village.json::<Value>("deploy next.rules --yes --shelve exempt")["warnings"].as_str().unwrap().to_owned()
     };
     let follow = |input: &str, column: &str| {
         format!("input {input}(inverter; {column}: number) at inverter. limit(I, P) if {input}(I, P).")
