@@ -70,7 +70,8 @@ class Teams:
             self.change("rollback", revision, *program, "--yes", who=self.key(name), sets=sets)
 
     def remove(self, name: str, **how: Any) -> None:
-        self.change("remove", name, "--yes", who=name, sets={f"program/{name}": None}, **how)
+        shelve = [word for it in (f"order_{name}", "tag") for word in ("--shelve", it)]
+        self.change("remove", name, "--yes", *shelve, who=name, sets={f"program/{name}": None}, **how)
 
     def set(self, fact: str, column: str, key: str, n: int | bool | None, who: str = "ann", **how: Any) -> None:
         """`None` deletes the row, and `True` puts one that has no number."""
