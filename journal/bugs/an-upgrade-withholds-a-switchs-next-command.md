@@ -1,0 +1,11 @@
+# An upgrade withholds a switch's next command
+
+Found by a tester (a model) who wrote none of the code.
+
+**How it showed.** A cluster of release 0.6.0 was stopped cleanly and upgraded, with every disk kept. The next command to a switch that cannot be read back, to open at 1.1 pu, was withheld with an alarm, though it differed from the last and began long after the start. Later restarts withheld nothing.
+
+**Cause.** That release's hosts kept no record on disk, so `knew_of_a_command` is false and `record_commands` (`crates/edge/gateway/src/sent.rs`) sets `is_unproved`. Nothing clears that before the next command (`Held::give` in `outputs/held.rs`), though the rules have given none since the start.
+
+**Fix.** Open.
+
+**Story.** [`an_upgrade_withholds_a_switchs_next_command`](../../testbed/checks/bugs/tests/upkeep/an_upgrade_withholds_a_switchs_next_command.py)
