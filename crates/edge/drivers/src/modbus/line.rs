@@ -588,6 +588,11 @@ impl Turn<'_> {
         self.seat.with_cadence(Cadence::end_measurement);
     }
 
+    /// Whether answers to questions that were given up may still come, so that it cannot be read.
+    pub fn is_doubted(&self) -> bool {
+        self.check_doubt().is_err()
+    }
+
     fn check_doubt(&self) -> Result<(), NoAnswer> {
         self.with_answers(|it| it.doubted_until).map_or(Ok(()), |until| Err(NoAnswer::DoubtedUntil(until)))
     }

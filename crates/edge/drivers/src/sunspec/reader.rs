@@ -286,6 +286,10 @@ impl Reader {
             return Ok(None);
         };
         let words = if_given(turn.read_despite_doubt(address - HEADER, HEADER + whole.end).await)?.unwrap_or_default();
+        if turn.is_doubted() {
+            // The device's identity must be read before it is written. Few other reads have this length, so its answer ends the doubt.
+            if_given(turn.read_despite_doubt(BASES[self.base], 4).await)?;
+        }
         let block = Block { model, address, pieces: vec![whole], ..Block::default() };
         Ok(words.strip_prefix(&[model, length]).map(|body| Block { words: body.to_vec(), ..block }))
     }

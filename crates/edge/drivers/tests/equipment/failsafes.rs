@@ -40,7 +40,18 @@ fn a_device_whose_measurement_fails_is_still_written() {
 
 #[test]
 fn an_inverter_on_a_serial_line_gets_its_failsafe_as_soon_as_it_answers_after_a_silence() {
+    assert_its_failsafe_follows_its_return(&Device::over_rtu());
+}
+
+#[test]
+fn reading_a_returning_inverters_serial_number_does_not_hold_its_failsafe_up() {
     let device = Device::over_rtu();
+    let common = device.add_model(1, 66);
+    device.set(common + 48, u16::from_be_bytes(*b"A1"));
+    assert_its_failsafe_follows_its_return(&device);
+}
+
+fn assert_its_failsafe_follows_its_return(device: &Device) {
     let mut gateway = Gateway::start(&device.sunspec("a", ""));
     gateway.await_more("a", 2);
     device.state().is_off = true;
