@@ -12,4 +12,4 @@
 
 **Cost.** That pass, and about 40 bytes for each key.
 
-**Tests.** `each_of_several_keys_is_as_old_as_its_own_readings`, and the story `one_late_meter_makes_every_scada_point_of_its_relation_invalid`.
+**Tests.** `each_of_several_keys_is_as_old_as_its_own_readings`, `a_point_is_as_old_as_the_readings_of_its_own_key`, and the story `one_late_meter_makes_every_scada_point_of_its_relation_invalid`.

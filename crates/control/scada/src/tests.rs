@@ -350,3 +350,20 @@ fn callers_that_say_nothing_keep_no_master_out_and_displace_none() {
     assert!(is_served(&connect()) && is_served(&first));
     assert!(!is_served(&strangers[0]), "the oldest has made way");
 }
+
+#[test]
+fn a_point_is_as_old_as_the_readings_of_its_own_key() {
+    use poletop_inspect::api::{Freshness, KeyAge};
+
+    let point = |n| format!("[[indication]]\nname = '{n}'\nrelation = 'over'\nkey = ['f{n}']\nmodbus = {n}\n");
+    let points = Points::parse(&format!("modbus = {{ listen = '127.0.0.1:0' }}\n{}{}", point(0), point(1))).unwrap();
+    let (keys, ages, asked) = (["f0", "f1"].map(|it| vec![it.to_owned()]), [200, 9_000], Instant::now());
+    let rows = Rows {
+        table: Table { columns: vec!["feeder".into()], ..Table::default() },
+        freshness: Freshness { oldest_ms: Some(9_000), ..Freshness::default() },
+        key_ages: keys.iter().zip(ages).map(|(key, ms)| KeyAge { key: key.clone(), oldest_ms: Some(ms) }).collect(),
+        ..Rows::default()
+    };
+    let found = polling::queries(&points)[0].read(&points, &keys, &rows, asked).unwrap();
+    assert_eq!(Vec::from_iter(found.into_iter().map(|(_, it)| (asked - it.unwrap().as_of).as_millis() as u32)), ages);
+}

@@ -557,3 +557,23 @@ impl Sensor {
         self.sample.as_ref().filter(|(taken, _)| *taken <= now && now < self.end_of(shelf_life))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_old_withdrawal_makes_no_meter_look_slow() {
+        let (now, device) = (Instant(86_400_000_000), DeviceName { table: "bus".into(), id: "b".into() });
+        let is_slow_after = |first: &[&str]| {
+            let mut sensors = Sensors::new(now);
+            for (columns, taken) in [(first, Instant(0)), (&["pu"], now)] {
+                let id =
+                    sensors.find_or_add(&device, &"voltage".into(), &columns.iter().map(|&it| it.into()).collect());
+                sensors.set(id, taken..=now, &vec![Number::default(); columns.len()], now);
+            }
+            sensors.too_slow(now).count() > 0
+        };
+        assert!(is_slow_after(&["pu"]) && !is_slow_after(&[]));
+    }
+}
