@@ -57,12 +57,13 @@ def story(poletop):
         failed_safe.append(now())
 
     background(watch)
+    began = now()
     report(meters, 1, 10 if WITHOUT else 0)
     if not until(lambda: all(bus.computed(it) == 5 for it in WATCHED), 10):
         yield f"{sum(bus.computed(it) != 5 for it in WATCHED)} of {len(WATCHED)} inverters lack a report"
     sleep(3)
     if failed_safe:
-        yield "the reports cost an inverter its lease"
+        yield f"an inverter failed safe {failed_safe[0] - began:.1f} s after the reports began"
 
 
 main(story)
