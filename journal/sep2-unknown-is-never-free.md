@@ -19,6 +19,15 @@ Setpoints are not kept. Until a gateway has written them again, the device is to
 
 One thread writes whatever has gathered, as one transaction. An answer that changed something waits for that, which takes no sync. It waits a second at most, and not at all while writes fail, since a stop must go out whatever the disk does.
 
+One run each of `load --clients 20000 --server-cores 2 --settle-s 30 --seconds 60`, on a busy machine. The new code was a development build and 0.6.0 a release build, so the gap is not all the store's.
+
+| | cores as they register | cores after | p99 of a steady poll | most memory | disk |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 0.66 | 0.34 | 9.8 ms | 692 MB | |
+| with the store | 0.81 | 0.50 | 14.1 ms | 752 MB | 131 MB, and 33 MB of log |
+
+Both passed. Neither 100,000 clients nor a start from so large a store has been run.
+
 ## When the disk may be behind
 
 A crash loses nothing that was answered. A loss of power can lose a second, and a full disk any amount. An older default is still better than none, and an older list misses only a cancellation.
