@@ -137,11 +137,13 @@ pub struct Whole {
     missing: u32,
     came: Instant,
     lease: Duration,
+    /// While answers lack the living: how many gateways they lack, and the command that may be for want of those, if any is.
+    doubted: Option<(u32, Option<Command>)>,
 }
 
 impl Whole {
     pub fn none(lease: Duration) -> Whole {
-        Whole { command: Command::Failsafe, missing: u32::MAX, came: Instant::LONG_AGO, lease }
+        Whole { command: Command::Failsafe, missing: u32::MAX, came: Instant::LONG_AGO, lease, doubted: None }
     }
 
     /// Until its plan has had a whole answer, it goes on from what an older plan has in force, and from what that one's last whole answer lacked.
@@ -173,11 +175,26 @@ impl Whole {
         if missing > 0 && (answer.lacks_the_living || lacks_a_living_site) {
             return (self.doubt(command, tightness, missing), false);
         }
+        self.doubted = None;
         // A gateway that has just been given up may yet turn out to be alive.
         if missing <= self.missing || now - self.came >= PATIENCE {
-            *self = Whole { command: command.clone(), missing, came: now, ..*self };
+            *self = Whole { command: command.clone(), missing, came: now, lease: self.lease, doubted: None };
         }
         (command, true)
+    }
+
+    /// For a state or a `hold` output under a long lease, in an answer that lacks the living. That may go on for minutes, and nothing says
+    /// which of its commands is a trip. So only one that came with the loss of those gateways is withheld. Any later one is for news.
+    ///
+    /// Under a new plan, the plan itself may be the cause. That is withheld only if it would undo what is `in_force`.
+    pub fn is_for_another_cause(&mut self, command: &Command, in_force: Option<&Command>, missing: u32) -> bool {
+        let before = if self.came == Instant::LONG_AGO { in_force } else { Some(&self.command) };
+        let first = Some(command).filter(|&it| before.is_some_and(|before| before != it) && in_force != Some(it));
+        let (lacked, withheld) = self.doubted.get_or_insert_with(|| (missing, first.cloned()));
+        if missing > std::mem::replace(lacked, missing) && withheld.is_none() {
+            *withheld = in_force.and(first).cloned();
+        }
+        withheld.as_ref() != Some(command)
     }
 
     fn doubt(&mut self, command: Command, tightness: Tightness, missing: u32) -> Command {
@@ -213,6 +230,18 @@ mod tests {
         assert!(!belies(old, 0, lacking(2, 0b01, 11_000), 11_300), "that frame no longer counts");
         assert!(belies(new, 10_100, lacking(2, 0b01, 11_000), 11_300), "it may have been given a sensor");
         assert!(!belies(new, 9_000, lacking(2, 0b01, 11_000), 11_100), "it is none of the old plan's");
+    }
+
+    #[test]
+    fn a_state_is_denied_only_the_command_that_came_with_the_loss_of_a_living_gateway() {
+        let [reset, trip] = [0.0, 1.0].map(|it| Command::Next([poletop_number::Number::from_f64(it)].into()));
+        let taken = |in_force: Option<&Command>, commands: [&Command; 3]| {
+            let mut whole = Whole::none(Duration::from_secs(60));
+            commands.map(|command| whole.is_for_another_cause(command, in_force, 1))
+        };
+        assert_eq!(taken(Some(&trip), [&reset, &trip, &reset]), [false, true, false]);
+        assert_eq!(taken(Some(&reset), [&reset, &trip, &reset]), [true; 3]);
+        assert_eq!(taken(None, [&trip, &reset, &trip]), [true; 3]);
     }
 
     #[test]

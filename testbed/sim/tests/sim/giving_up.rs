@@ -8,7 +8,7 @@ use crate::field::{with_fault, with_fault_at};
 use crate::half_delivered::with_grid;
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named};
-use crate::states::{swell, village};
+use crate::states::{cuts, swell, village};
 
 /// Every voltage is `optional`.
 fn tolerant(rules: &str, length: f64) -> Stage {
@@ -79,6 +79,22 @@ fn a_state_that_awaits_younger_readings_is_not_reset_for_want_of_a_gateway() {
         let cut = limits.iter().position(|&it| it == 0.0).unwrap();
         assert!(limits[cut..].iter().all(|&it| it < 5.0), "{inverter}: {limits:?}");
     }
+}
+
+#[test]
+fn a_deploy_beside_a_dark_gateway_keeps_no_latch_from_tripping() {
+    let rules = |top| {
+        format!(
+            "state trip(inverter; on: 0..1 starts 0) at inverter.
+            high(F) if voltage(B, V), bus(B, F, _), V > {top}.
+            next trip(I, 1) if inverter(I, B), bus(B, F, _), high(F).
+            limit(I, 5) if inverter(I, _). limit(I, 0) if trip(I, 1)."
+        )
+    };
+    let mut stage = tolerant(&rules(1.2), 12.0).deploy(3.0, tolerant(&rules(1.21), 0.0).0.program);
+    swell(&mut stage, 9.0, 3.0);
+    let outcome = Outcome::but_for_bystanders(&with_fault_at("f1b2", stage, 1.0, CUT, 11.0).0);
+    assert!(matches!(cuts(&outcome, "f1i1")[..], [9.0..10.0]), "{:?}", cuts(&outcome, "f1i1"));
 }
 
 /// Every other second a gateway is heard for the last time. Long after the first is given up, others lose their links in turn.

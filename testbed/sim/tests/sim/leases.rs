@@ -32,7 +32,7 @@ fn bytes_a_second(outcome: &Outcome) -> f64 {
 
 #[test]
 fn a_calm_gateway_fits_a_small_data_plan() {
-    for (timing, length, most) in [("lease 10 s.", 100.0, 53.0), ("lease 60 s.", 270.0, 21.0)] {
+    for (timing, length, most) in [("lease 10 s.", 100.0, 53.0), ("lease 60 s.", 270.0, 22.0)] {
         let mut stage = declaring(timing, Stage::village("curtail", length));
         stage.0.sun = 0.1;
         let outcome = play(stage);

@@ -193,15 +193,21 @@ impl Port {
     }
 
     /// Whether its plan abstains, and a newer one gives a value that lacks no living gateway. Nothing is then worth waiting for.
-    fn only_gains_by(&self, Offer { command, grant, is_whole, .. }: &Offer) -> bool {
-        self.abstains() && self.basis.revision < grant.revision && *is_whole && command.setpoint().is_some()
+    /// Nor is it if a newer one tightens under a long lease, where a dark gateway counts as alive for long after the deadline.
+    fn only_gains_by(&self, Offer { kind, command, grant, is_whole, .. }: &Offer, now: Instant) -> bool {
+        let tightens = |value| {
+            let claimed = self.claim.as_ref().map(|claim| claim.value_at(now));
+            kind.take().zip(claimed).is_some_and(|(take, claimed)| take.prefers(value, claimed))
+        };
+        let gains = |value| if *is_whole { self.abstains() } else { grant.timing.is_long() && tightens(value) };
+        self.basis.revision < grant.revision && command.setpoint().is_some_and(gains)
     }
 
     /// An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
     /// command lacks their readings it waits even beyond that, since they may only be on another plan.
     fn stays_with_an_older_plan(&self, offer: &Offer, now: Instant) -> Option<Wait> {
         let Offer { grant, deadline, .. } = *offer;
-        if self.only_gains_by(offer) {
+        if self.only_gains_by(offer, now) {
             return None;
         }
         let last_call = deadline - LAST_CALL;
@@ -240,7 +246,7 @@ impl Port {
     /// A gateway that has just been given up may yet be heard, so what changes for want of it waits while the lease lasts.
     /// No news moves the output meanwhile, so that is for 2 s at most, unless the rules would only loosen it.
     fn hopes_for_a_gateway(&self, offer: &Offer, now: Instant) -> Option<Wait> {
-        let is_short = self.is_short(&offer.grant) && !self.only_gains_by(offer);
+        let is_short = self.is_short(&offer.grant) && !self.only_gains_by(offer, now);
         let until = if offer.command == Command::Failsafe && (is_short || !offer.is_whole) {
             self.served_until() - BLINK
         } else if is_short && offer.is_partial && self.is_changed_by(offer.kind, &offer.command, now) {

@@ -249,6 +249,10 @@ impl Caller {
         self.schedule.retry() - Schedule { queue: Queue::None, lag: Duration::ZERO, ..self.schedule }.retry()
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.schedule.is_overloaded()
+    }
+
     pub fn has_chosen_us(&self, now: Instant) -> bool {
         now < self.chosen_until
     }

@@ -121,9 +121,11 @@ impl Host {
 
     /// It is about to be given up, and counts as alive at least `until` then.
     pub(super) fn doubt_its_death(&mut self, place: usize, until: Instant, now: Instant) {
-        let is_untried = now < self.lost_from(place, Instant::LONG_AGO) && now < self.too_far_from(place);
+        // One that is too far for any lease is heard, so nothing hangs on calls or witnesses.
+        let is_tested = self.table.has_readings(place) && now < self.too_far_from(place);
+        let is_untried = now < self.lost_from(place, Instant::LONG_AGO);
         let Place { life, called, .. } = &mut self.places[place];
-        if self.table.has_readings(place) {
+        if is_tested {
             (life.until, life.called, life.is_untried) = (life.until.max(until), now.min(*called), is_untried);
         }
         self.places[place].life.is_in_doubt = now < self.doubted_until(place, now);

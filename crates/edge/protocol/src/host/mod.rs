@@ -101,6 +101,8 @@ struct Place {
     sent_news: Instant,
     /// When it was first called since it was last heard of.
     called: Instant,
+    /// The same, by a twin.
+    twin_called: Instant,
 }
 
 pub struct Host {
@@ -183,6 +185,7 @@ impl Host {
             wants: Wants::unknown(rhythm.timing.lease()),
             sent_news: Instant::LONG_AGO,
             called: Instant::NEVER,
+            twin_called: Instant::NEVER,
         };
         let name = [family.me.0, post.boot(), family.part.tree.0, family.part.child.into(), now.0.cast_unsigned()];
         let route = Route::new(name.into_iter().fold(0, mix) as u32, count, family.timing.lease());

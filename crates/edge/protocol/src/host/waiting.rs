@@ -64,7 +64,9 @@ impl Host {
         let (slowest, place, transit) = (self.slowest_note(), &mut self.places[place], now - sender.sent);
         match age_ms.map(|millis| transit + Duration::from_millis(millis.into())) {
             _ if transit >= slowest => {}
-            Some(age) if age < self.rhythm.timing.lease() => place.called = Instant::NEVER,
+            Some(age) if age < self.rhythm.timing.lease() => {
+                (place.called, place.twin_called) = (Instant::NEVER, Instant::NEVER)
+            }
             _ => place.had_no_frame = now,
         }
     }
@@ -76,6 +78,8 @@ impl Host {
             self.outbox.hurry(now + TICK / 2);
         } else if self.table.awaited_since(place).is_some() {
             self.note_no_reply(place, now);
+        } else {
+            self.places[place].twin_called = self.places[place].twin_called.min(now);
         }
         Ok(())
     }
@@ -163,7 +167,7 @@ impl Host {
             Some(held) if !self.table.has_readings(place) => held.frame.oldest + self.lease(),
             Some(held) => {
                 let too_old = held.frame.oldest + self.rhythm.limit;
-                self.lost_from(place, too_old).min(self.too_far_from(place)).min(self.spent_from(held, now))
+                self.lost_from(place, too_old).min(self.too_far_from(place)).min(self.spent_from(place, held, now))
             }
             None => {
                 let since = self.table.awaited_since(place).unwrap_or(Instant::LONG_AGO);
@@ -180,9 +184,11 @@ impl Host {
     }
 
     /// From when the frame would cost the others their leases. A twin that has only just been needed may merely have lost mirrors.
-    fn spent_from(&self, held: &Heard, now: Instant) -> Instant {
+    /// In a queue every frame is late, and answers that did without them would only lengthen that.
+    fn spent_from(&self, place: usize, held: &Heard, now: Instant) -> Instant {
         let from = (held.frame.oldest + self.rhythm.last).max(self.needed_since + TICK);
-        if self.rhythm.last < self.lease() && now < self.needed_until { from } else { Instant::NEVER }
+        let is_queued = self.callers[self.places[place].callers.clone()].iter().any(Caller::is_overloaded);
+        if self.rhythm.last < self.lease() && now < self.needed_until && !is_queued { from } else { Instant::NEVER }
     }
 
     /// A gateway whose round trip is too long for any lease keeps one note in flight, so its next frame may be a whole lease off.
@@ -226,6 +232,8 @@ impl Host {
                     self.places[place].life = Life::NONE;
                 }
             } else if now >= self.missing_from(place, now) {
+                // A standby may have been needed too late for calls of its own.
+                self.places[place].called = self.places[place].called.min(self.places[place].twin_called);
                 self.doubt_its_death(place, Instant::LONG_AGO, now);
                 self.table.give_up(place, now);
                 self.arm(self.places[place].callers.clone(), now);

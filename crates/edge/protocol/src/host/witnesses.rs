@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 
 use super::{Host, Post};
 use crate::Instant;
-use crate::timing::TICK;
+use crate::edge::Queue;
+use crate::timing::{PATIENCE, TICK};
 
 pub struct Witnesses {
     /// The substation controllers of the site's area.
@@ -41,7 +42,9 @@ impl Host {
         hosts.sort_unstable();
         let depots = witnesses.depots.iter().map(|&depot| post.heard(depot)).chain(is_a_substations.then_some(now));
         witnesses.heard = depots.fold(hosts[(hosts.len() - 1) / 2], Instant::max).max(witnesses.heard);
-        if witnesses.needed.take().is_some_and(|since| witnesses.heard < since) && now - witnesses.asked >= TICK / 2 {
+        // In a queue they are more likely just late.
+        let gap = || if post.queue() == Queue::None { TICK / 2 } else { PATIENCE };
+        if witnesses.needed.take().is_some_and(|since| witnesses.heard < since) && now - witnesses.asked >= gap() {
             witnesses.asked = now;
             let depots = witnesses.depots.iter().filter(|depot| !self.twins.contains(depot));
             self.twins.iter().chain(depots).for_each(|&node| post.ping(node));
