@@ -51,8 +51,20 @@ Mirrors could have carried that, but a substation controller need not be a host,
 
 A substation controller needs no witness. It could be the island, but it is also what outlasts a blackout, and then it is alone with the gateways that are left.
 
+## Trips, while a gateway counts as alive
+
+A state or a `hold` output has no direction, so at first it took no command from an answer that lacked the living. That had lasted for a second or two, and now lasted for two thirds of a lease.
+[A tester showed](bugs/a-dark-gateway-kept-latches-from-tripping.md) a latch that did not trip.
+
+| option | why not |
+| --- | --- |
+| Let through what more readings could not undo. | That is the right rule, but needs the compiler to know which way each command leans. Not built. |
+| Let a state leave its starting row, and not return to it. | Some latches start tripped. |
+| **Withhold only the command that came with the loss.** | Any later one is for news, and is taken as it was before. |
+
 ## What is left
 
+- If a dark gateway and a living one both hold a latch, and a deploy has come, the latch is reset when the living one lets go.
 - With a substation controller as its island, a gateway still does without the living.
 - A deploy that changes what gateways send cannot use a dark gateway's frame. Outputs that it would loosen fail safe at its deadline, until that frame no longer counts.
 - Under the usual lease, a value that loosens without a dead gateway can still fail safe for a moment if that gateway's meter was slow, since its silence is shown after its frame has gone.

@@ -861,14 +861,13 @@ fn a_timer_runs_on_when_a_gateway_restarts_before_the_reading_that_took_over_is_
 
 /// The standby cannot know that the gateway is not merely looking for it, and so waits 1.1 s.
 #[test]
-fn known_issue_a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_no_failsafe() {
+fn a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_no_failsafe() {
     let mut stage = village("limit(I, 5 * V) if inverter(I, B), bus(B, F, _), peak(F, V).", 8.0);
     stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
     let draws = kill_f1b5(stage, 2.2, 4.0).fault(2.4, Fault::Pause, named(&["p2"]), 3.0).draws(24);
-    let failsafes =
-        |stage: Stage| stage.play().writes("limit", "f1i0").filter(|it| it.source != Source::Rule).count() as f64;
-    poletop_known::Issue { measure: "a bystander's fail-safes", right: 0.0, worst: 0.75 }
-        .is_on_average(8, draws, failsafes);
+    for outcome in draws.map(Stage::play) {
+        assert_eq!(outcome.writes("limit", "f1i0").find(|it| it.source != Source::Rule), None);
+    }
 }
 
 /// Only the twins of the pole have its last readings.
