@@ -49,6 +49,8 @@ And a brief fact's plan was belied by the plan after it. An answer of another pl
 A pole that hears one gateway and no controller cannot tell dead gateways from its own isolation. It pings its twins and its area's substation controllers at its second call, and needs most of the hosts or one substation controller.
 Mirrors could have carried that, but a substation controller need not be a host, and an idle twin sends none.
 
+A tester then killed all three substation controllers, which control must outlast. Two poles of four hosts were no majority, so one dead gateway kept its feeder in fail-safe for good. Half of the hosts now do, while most of the other children answer.
+
 A substation controller needs no witness. It could be the island, but it is also what outlasts a blackout, and then it is alone with the gateways that are left.
 
 ## Trips, while a gateway counts as alive

@@ -234,7 +234,7 @@ mod tests {
 
     #[test]
     fn a_state_is_denied_only_the_command_that_came_with_the_loss_of_a_living_gateway() {
-        let [reset, trip] = [0.0, 1.0].map(|it| Command::Next([poletop_number::Number::from_f64(it)].into()));
+        let [reset, trip] = [0.0, 1.0].map(|it| Command::Next([poletop_number::Number::from_f64(it)][..].into()));
         let taken = |in_force: Option<&Command>, commands: [&Command; 3]| {
             let mut whole = Whole::none(Duration::from_secs(60));
             commands.map(|command| whole.is_for_another_cause(command, in_force, 1))

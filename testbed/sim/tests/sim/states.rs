@@ -859,7 +859,7 @@ fn a_timer_runs_on_when_a_gateway_restarts_before_the_reading_that_took_over_is_
     stage.draws(8).for_each(assert_the_cut_stays);
 }
 
-/// The standby cannot know that the gateway is not merely looking for it, and so waits 1.1 s.
+/// The standby cannot know that the gateway is not merely looking for it, and so would wait 1.1 s.
 #[test]
 fn a_local_gateway_that_dies_as_its_pole_is_paused_costs_the_others_no_failsafe() {
     let mut stage = village("limit(I, 5 * V) if inverter(I, B), bus(B, F, _), peak(F, V).", 8.0);

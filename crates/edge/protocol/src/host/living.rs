@@ -145,7 +145,7 @@ impl Host {
 
     /// Nothing tells it when a witness has been heard, so it looks again soon.
     fn doubted_until(&self, place: usize, now: Instant) -> Instant {
-        let has_a_witness = self.witnesses.has_one_since(self.places[place].life.called);
+        let has_a_witness = self.has_witnesses_since(self.places[place].life.called);
         let until = self.places[place].life.until.max(if has_a_witness { Instant::LONG_AGO } else { now + TICK / 2 });
         if self.places[place].life.is_untried { self.lost_from(place, until) } else { until }
     }

@@ -361,7 +361,7 @@ fn a_frame_whose_gateways_are_all_dead_ages_nothing() {
 
 #[test]
 fn a_host_takes_a_child_for_dead_only_if_it_hears_most_of_its_twins_or_a_substation_controller() {
-    let cases = [(&[][..], false), (&TWINS[..1], false), (&TWINS[1..], true), (&[DEPOT][..], true)];
+    let cases = [(&[][..], false), (&TWINS[1..], true), (&[DEPOT][..], true)];
     for (in_reach, is_dead) in cases {
         let mut rig = Rig::new();
         rig.hear(1, 6);
@@ -370,6 +370,23 @@ fn a_host_takes_a_child_for_dead_only_if_it_hears_most_of_its_twins_or_a_substat
         assert_eq!((rig.missing(), said[29], rig.out.pinged.contains(&DEPOT)), (Some(1), !is_dead, !is_dead));
         rig.out.in_reach.push(DEPOT);
         assert!(!rig.lacks_the_living(2, |_| {})[1]);
+    }
+}
+
+#[test]
+fn half_of_the_hosts_are_witnesses_enough_only_while_most_other_children_answer() {
+    for is_the_other_heard in [true, false] {
+        let mut rig = Rig::new();
+        (0..2).for_each(|place| rig.hear(place, 1));
+        rig.out.in_reach = TWINS[..1].into();
+        for id in 2..=20 {
+            if is_the_other_heard {
+                rig.hear(0, id);
+            }
+            rig.host.hear_call(rig.out.now);
+            rig.wait(TICK);
+        }
+        assert_eq!(rig.host.lacks_the_living(), !is_the_other_heard);
     }
 }
 

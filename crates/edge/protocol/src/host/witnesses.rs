@@ -1,6 +1,7 @@
 //! A host that hears no child may be the one that is cut off. It takes none for dead until it can show otherwise.
 //!
 //! That takes word from most of its part's hosts, or from a substation controller, since the child was first called.
+//! Half of the hosts will do while most of the other children answer, since control must outlast every substation controller.
 //! A part's only host needs none, and nor does a substation controller.
 
 use poletop_plan::NodeId;
@@ -14,20 +15,22 @@ use crate::timing::{PATIENCE, TICK};
 pub struct Witnesses {
     /// The substation controllers of the site's area.
     pub depots: Vec<NodeId>,
-    /// When it last had enough.
+    /// When it last had enough, and when it last heard half of the hosts, with some twin among them.
     heard: Instant,
+    half_heard: Instant,
     /// It would like to have had them since this, and has yet to ask.
     needed: Option<Instant>,
     asked: Instant,
 }
 
 impl Witnesses {
-    pub const NONE: Witnesses =
-        Witnesses { depots: Vec::new(), heard: Instant::LONG_AGO, needed: None, asked: Instant::LONG_AGO };
-
-    pub fn has_one_since(&self, time: Instant) -> bool {
-        time <= self.heard
-    }
+    pub const NONE: Witnesses = Witnesses {
+        depots: Vec::new(),
+        heard: Instant::LONG_AGO,
+        half_heard: Instant::LONG_AGO,
+        needed: None,
+        asked: Instant::LONG_AGO,
+    };
 
     pub fn need_one_since(&mut self, time: Instant) {
         self.needed = self.needed.max(Some(time));
@@ -35,6 +38,14 @@ impl Witnesses {
 }
 
 impl Host {
+    /// With only half of the hosts, it looks at every child.
+    pub(super) fn has_witnesses_since(&self, time: Instant) -> bool {
+        let answering =
+            || self.places.iter().zip(self.frames()).filter(|(it, held)| held.is_some() && it.called == Instant::NEVER);
+        time <= self.witnesses.heard
+            || time <= self.witnesses.half_heard && 2 * answering().count() >= self.places.len()
+    }
+
     /// Notes whom its node has heard, and pings them if that is too few. Call it before [`Host::expire`].
     pub fn find_witnesses(&mut self, is_a_substations: bool, post: &mut impl Post) {
         let (now, witnesses) = (post.now(), &mut self.witnesses);
@@ -42,6 +53,7 @@ impl Host {
         hosts.sort_unstable();
         let depots = witnesses.depots.iter().map(|&depot| post.heard(depot)).chain(is_a_substations.then_some(now));
         witnesses.heard = depots.fold(hosts[(hosts.len() - 1) / 2], Instant::max).max(witnesses.heard);
+        witnesses.half_heard = hosts[(hosts.len() / 2).min(hosts.len().saturating_sub(2))];
         // In a queue they are more likely just late.
         let gap = || if post.queue() == Queue::None { TICK / 2 } else { PATIENCE };
         if witnesses.needed.take().is_some_and(|since| witnesses.heard < since) && now - witnesses.asked >= gap() {
