@@ -77,9 +77,10 @@ mod tests {
         let prepare = |(heading, failsafe): &(&str, i8)| {
             let text = format!(
                 "{heading} table unit(id; controller) at controller. output out(unit; n: number) at unit {take}.
-                failsafe out(U, {failsafe}) if unit(U, _). out(U, 3) if unit(U, _)."
+                failsafe out(U, {failsafe}) if unit(U, _).
+                input heat(unit; c: number) at unit. out(U, C) if heat(U, C)."
             );
-            Prepared::without_sites(check("out.rules", &text).unwrap(), &grid).unwrap()
+            Prepared::on(check("out.rules", &text).unwrap(), &grid).unwrap()
         };
         let sides = sides.map(|side| Vec::from_iter(side.iter().map(prepare)));
         Some(loosened_failsafes(&sides.each_ref().map(Vec::from_iter)).get("out")?[0].map(|it| it.value))
