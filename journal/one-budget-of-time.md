@@ -11,6 +11,9 @@ One moment had answered two questions: when a frame stops dating the others' lea
 | at the `last` age that could still save the others' leases, whatever the child replies | and it has left calls unanswered, |
 | for 1.5 s, if it is silent and some output waits for younger readings | and the host has had witnesses since the first call. |
 
+The second row at first held everywhere. On harsh links a living gateway's frame often reaches that age, and one draw of `poles_with_many_gateways_on_harsh_links_keep_their_leases` had 39 inverter-seconds of fail-safe.
+So it does not hold in a long queue, or where the round trip is over an eighth of the lease. There a frame is kept until its child is silent, as before.
+
 ## The reserve of a long lease
 
 It was 1.5 s at most. Where a gateway dies each second, every answer is as old as the limit, so the healthy had 2.4 s of a minute. It is now a third of the lease.

@@ -187,8 +187,18 @@ impl Host {
     /// In a queue every frame is late, and answers that did without them would only lengthen that.
     fn spent_from(&self, place: usize, held: &Heard, now: Instant) -> Instant {
         let from = (held.frame.oldest + self.rhythm.last).max(self.needed_since + TICK);
-        let is_queued = self.callers[self.places[place].callers.clone()].iter().any(Caller::is_overloaded);
-        if self.rhythm.last < self.lease() && now < self.needed_until && !is_queued { from } else { Instant::NEVER }
+        let callers = &self.callers[self.places[place].callers.clone()];
+        let is_queued = callers.iter().any(Caller::is_overloaded);
+        // On links that are slow for the lease a few lost packets make a frame this old, and the next is just in time.
+        let is_far = match self.places[place].is_gateway {
+            true => callers.iter().any(|it| it.hop > self.lease() / 8),
+            false => held.frame.descent() > self.lease() / 6,
+        };
+        if self.rhythm.last < self.lease() && now < self.needed_until && !is_queued && !is_far {
+            from
+        } else {
+            Instant::NEVER
+        }
     }
 
     /// A gateway whose round trip is too long for any lease keeps one note in flight, so its next frame may be a whole lease off.
