@@ -30,15 +30,15 @@ fn bytes_a_second(outcome: &Outcome) -> f64 {
     poletop_record::Report::new(record, verdict.violations, verdict.checked).gateway_bytes_per_s.spread.median.unwrap()
 }
 
+/// The reserve of a long lease has shortened the beat.
 #[test]
-fn a_calm_gateway_fits_a_small_data_plan() {
-    for (timing, length, most) in [("lease 10 s.", 100.0, 53.0), ("lease 60 s.", 270.0, 22.0)] {
+fn known_issue_a_calm_gateway_fits_a_small_data_plan() {
+    for (timing, length, right, worst) in [("lease 10 s.", 100.0, 40.0, 53.0), ("lease 60 s.", 270.0, 19.0, 22.0)] {
         let mut stage = declaring(timing, Stage::village("curtail", length));
         stage.0.sun = 0.1;
         let outcome = play(stage);
         outcome.assert_no_failsafe();
-        println!("{timing} {} B/s", bytes_a_second(&outcome));
-        assert!(bytes_a_second(&outcome) <= most, "{timing} {}", bytes_a_second(&outcome));
+        poletop_known::Issue { measure: "a calm gateway's bytes a second", right, worst }.is(bytes_a_second(&outcome));
     }
 }
 
