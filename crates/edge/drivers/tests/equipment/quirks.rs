@@ -12,7 +12,9 @@ use crate::scripted::*;
 
 const END: u16 = 40_158;
 const VOLTS_FACTOR: u16 = PHASES + 3;
-const ENTRY: &str = "nominal_v = 200\ntimeout_ms = 300\nrevert_s = 3";
+const ENTRY: &str = "nominal_v = 200\ntimeout_ms = 300";
+/// Model 123 has its timer armed only on request.
+const TIMERS: [&str; 2] = ["", "revert_s = 3"];
 
 fn inverter(device: Device, objection: Objection) -> Device {
     device.set(PHASES, 210);
@@ -20,8 +22,8 @@ fn inverter(device: Device, objection: Objection) -> Device {
     device
 }
 
-fn assert_is_read_and_limited(device: &Device) -> Gateway {
-    let mut gateway = Gateway::start(&device.sunspec("a", ENTRY));
+fn assert_is_read_and_limited(device: &Device, timer: &str) -> Gateway {
+    let mut gateway = Gateway::start(&device.sunspec("a", &format!("{ENTRY}\n{timer}")));
     gateway.await_sample("a voltage pu=1.05");
     gateway.await_sample("a power kw=3");
     gateway.drivers.write(rule("a", "limit", 2.0, LONG));
@@ -30,14 +32,18 @@ fn assert_is_read_and_limited(device: &Device) -> Gateway {
     gateway
 }
 
+fn with_each_timer<Case: Copy>(cases: &[Case]) -> Vec<(Case, &'static str)> {
+    cases.iter().flat_map(|&case| TIMERS.map(|timer| (case, timer))).collect()
+}
+
 /// Each is also sent its fail-safe, which needs no timer.
 fn assert_all_are_controlled(new: fn() -> Device, objections: &[Objection]) {
     std::thread::scope(|scope| {
-        for &objection in objections {
+        for (objection, timer) in with_each_timer(objections) {
             scope.spawn(move || {
                 let device = inverter(new(), objection);
-                let gateway = assert_is_read_and_limited(&device);
-                assert_ne!(device.get(TIMER), 0);
+                let gateway = assert_is_read_and_limited(&device, timer);
+                assert_eq!(device.get(TIMER) == 0, timer.is_empty());
                 gateway.drivers.write(lapse("a"));
                 until(|| [PERCENT, TIMER].map(|it| device.get(it)) == [30, 0]);
             });
@@ -82,11 +88,11 @@ fn a_write_only_control_is_set_again_after_a_reboot_and_is_never_reported() {
         |function, registers| (function == 3 && registers.contains(&PERCENT)).then_some(2),
         |function, registers| (function == 3 && registers.start <= SWITCH && registers.end > PERCENT).then_some(2),
     ];
-    for objection in objections {
+    for (objection, timer) in with_each_timer(&objections) {
         let device = inverter(Device::over_tcp(), objection);
-        let mut gateway = assert_is_read_and_limited(&device);
+        let mut gateway = assert_is_read_and_limited(&device, timer);
         device.state().registers.extend([(PERCENT, 100), (SWITCH, 0), (TIMER, 0)]);
-        until(|| [PERCENT, SWITCH].map(|it| device.get(it)) == [40, 1] && device.get(TIMER) > 0);
+        until(|| [PERCENT, SWITCH].map(|it| device.get(it)) == [40, 1] && (device.get(TIMER) == 0) == timer.is_empty());
         assert!(gateway.drain().samples.iter().all(|it| !it.columns.contains(&"limit_kw".into())));
     }
 }
@@ -97,10 +103,10 @@ fn an_inverter_that_takes_nothing_but_its_value_is_limited() {
         |function, registers| (function != 3 && registers != (PERCENT..PERCENT + 1)).then_some(2),
         |_, registers| (registers.start <= SWITCH && registers.end > PERCENT + 1).then_some(2),
     ];
-    for objection in objections {
+    for (objection, timer) in with_each_timer(&objections) {
         let device = inverter(Device::over_tcp(), objection);
         device.state().registers.extend([(SWITCH, 1), (TIMER, NOT_IMPLEMENTED)]);
-        assert_is_read_and_limited(&device).await_more("a", 10);
+        assert_is_read_and_limited(&device, timer).await_more("a", 10);
         assert!(device.written(PERCENT).iter().skip_while(|&&it| it != 40).all(|&it| it == 40));
     }
 }
@@ -141,12 +147,13 @@ fn a_map_is_found_at_any_base_whatever_the_others_answer() {
 
 #[test]
 fn the_older_models_stand_in_for_newer_ones_that_are_not_filled_in() {
-    for (model, length, filled) in [(704, 65, &[][..]), (701, 153, &[]), (701, 153, &[(8, 3_000), (114, 0)])] {
+    let cases = [(704, 65, &[][..]), (701, 153, &[]), (701, 153, &[(8, 3_000), (114, 0)])];
+    for ((model, length, filled), timer) in with_each_timer(&cases) {
         let device = inverter(Device::over_tcp(), |_, _| None);
         let body = device.add_model(model, length);
         device.state().registers.extend((body..body + length).map(|at| (at, NOT_IMPLEMENTED)));
         device.state().registers.extend(filled.iter().map(|&(offset, word)| (body + offset, word)));
-        assert_is_read_and_limited(&device);
+        assert_is_read_and_limited(&device, timer);
     }
 }
 
@@ -179,7 +186,7 @@ fn meters_and_models_of_floats_are_read() {
 #[test]
 fn a_scale_factor_that_moves_between_two_pieces_gives_no_wrong_value() {
     let device = inverter(Device::over_tcp(), |_, it| (it.contains(&WATTS) && it.contains(&(WATTS + 1))).then_some(3));
-    let mut gateway = assert_is_read_and_limited(&device);
+    let mut gateway = assert_is_read_and_limited(&device, "");
     for (watts, factor) in [(300, 1), (3_000, 0)] {
         until(|| {
             let mut state = device.state();

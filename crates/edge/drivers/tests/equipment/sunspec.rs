@@ -186,6 +186,20 @@ fn a_slow_inverter_with_two_outputs_that_keep_moving_is_switched_on() {
     });
 }
 
+/// Model 704 reverts to its fail-safe, so its timer ends within the lease.
+#[test]
+fn the_reversion_timer_follows_the_lease() {
+    let mut line = Equipment::start(false, &["704"]);
+    let gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
+    let mut kw = [2.0, 3.0].into_iter().cycle();
+    for (lease_ms, timer) in [(1_990, 1), (2_990, 2)] {
+        until(|| {
+            gateway.drivers.write(rule("a", "limit", kw.next().unwrap(), Duration::from_millis(lease_ms)));
+            line.holds(1, &json!({"WMaxLimPctRvrtTms": timer}))
+        });
+    }
+}
+
 /// The model has no value to revert to, so it keeps its last limit.
 #[test]
 fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
