@@ -33,6 +33,22 @@ type Candidates = BTreeMap<(String, RuleId), [Option<Number>; 2]>;
 
 /// The model may give a schedule rows, and several for a device. Each counts as if it were in force.
 pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Vec<Restraint> {
+    let mut found = by_its_own_rules(program, &mut model, output);
+    // Rows that set a state may hold whatever reads that.
+    let (mut seen, mut pending) = (BTreeSet::new(), vec![output]);
+    while let Some(reader) = pending.pop() {
+        let commands = program.relations_behind([reader]).into_iter().filter_map(|it| program.commands_of(it));
+        for commands in commands.filter(|&it| seen.insert(it)) {
+            let facts =
+                BTreeSet::from_iter(by_its_own_rules(program, &mut model, commands).into_iter().map(|it| it.fact));
+            found.extend(facts.into_iter().map(|fact| Restraint { fact, held: None }));
+            pending.push(commands);
+        }
+    }
+    found
+}
+
+fn by_its_own_rules(program: &Program, model: &mut Model, output: RelationId) -> Vec<Restraint> {
     let Kind::Output { take } = program.relations[output].kind else { return Vec::new() };
     let is_an_order = |&it: &RelationId| {
         let relation = &program.relations[it];
@@ -54,8 +70,8 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
     let mut with = |is_kept: &dyn Fn(RelationId) -> bool, needs_the_rules: bool| {
         let hidden = orders.iter().filter(|&&fact| !is_kept(fact));
         let hidden = Vec::from_iter(hidden.map(|&fact| (fact, std::mem::take(&mut model.rows[fact]))));
-        let possible = needs_the_rules.then(|| possible_rules(program, &model, output)).flatten();
-        let found = (candidates(&cut_down, &model, &rules, &behind), possible.unwrap_or_default());
+        let possible = needs_the_rules.then(|| possible_rules(program, model, output)).flatten();
+        let found = (candidates(&cut_down, model, &rules, &behind), possible.unwrap_or_default());
         hidden.into_iter().for_each(|(fact, rows)| model.rows[fact] = rows);
         found
     };
