@@ -6,6 +6,8 @@
 
 **Cause.** `reach` in `crates/control/inspect/src/reach.rs` excuses an unclaimed device if its written value is as low, in case another program holds it. Here that value is the stop's.
 
-**Fix.** Open.
+**Fix.** A value that is an override's bound no longer shows that another program holds the device. So that a tag can still be confirmed under a stop, a device is excused if the same rows hold it as low in a program that does claim it.
+
+**Cost.** One more analysis of the rows, only when some device is unclaimed. The lift still releases the inverter, and the `put` has said so.
 
 **Test.** The story [`a_tag_that_is_confirmed_under_a_stop_lets_go_at_the_lift`](../../testbed/checks/bugs/tests/teams/a_tag_that_is_confirmed_under_a_stop_lets_go_at_the_lift.py).

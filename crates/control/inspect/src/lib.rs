@@ -74,6 +74,7 @@ pub struct Inspector {
     census: Mutex<Option<Arc<Census>>>,
     /// Those of the last question. They change with no revision.
     overrides: Mutex<Arc<Bounds>>,
+    moves: reach::Moves,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -101,8 +102,8 @@ impl Inspector {
     /// `me` is the controller on this board. `send` is to give it the errands, and its replies go in the mailbox.
     pub fn new(me: NodeId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
         let (post, mailbox) = Post::new(me, Box::new(send));
-        let (surveys, atlas, worlds, excerpts, last_shadow, census, overrides) = Default::default();
-        (Inspector { post, surveys, atlas, worlds, excerpts, last_shadow, census, overrides }, mailbox)
+        let (surveys, atlas, worlds, excerpts, last_shadow, census, overrides, moves) = Default::default();
+        (Inspector { post, surveys, atlas, worlds, excerpts, last_shadow, census, overrides, moves }, mailbox)
     }
 
     /// Prepared once for each revision, while the other callers wait.

@@ -1,18 +1,40 @@
 //! Which devices a saved change has reached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use poletop_keeper::Snapshot;
-use poletop_plan::Revision;
 use poletop_plan::overrides::Override;
+use poletop_plan::{OutputKind, Revision, Timing};
 use poletop_protocol::report::{OutputReport, Report};
 
 use crate::api::Reach;
+use crate::setpoints::allowed;
 use crate::survey::Picture;
 use crate::touched::{Touched, Unclaimed};
 use crate::verdict::Verdict;
 use crate::world::{Port, SiteIndex};
-use crate::{Error, Inspector};
+use crate::{Error, Inspector, lock};
+
+const MOST_MOVES: usize = 1024;
+
+/// When the states of each revision that has lately been asked about were first seen to follow it.
+#[derive(Default)]
+pub struct Moves(Mutex<VecDeque<(Revision, Instant)>>);
+
+impl Moves {
+    /// They do now. Gives whether a report of this age could have an answer that rests on them as they were before.
+    fn is_recent(&self, revision: Revision, age: Duration) -> bool {
+        let mut all = lock(&self.0);
+        let seen = all.iter().find(|it| it.0 == revision).map(|it| it.1);
+        if seen.is_none() {
+            all.truncate(MOST_MOVES);
+            all.push_front((revision, Instant::now()));
+        }
+        seen.is_none_or(|seen| seen.elapsed() < Timing::USUAL.promised_age() + age)
+    }
+}
 
 impl Inspector {
     /// It asks the sites whose slices have changed in this revision or since, or all if a switching may have brought devices
@@ -35,6 +57,7 @@ impl Inspector {
         let lacks_it =
             |site: SiteIndex, report: &Report| report.revision < needed.min(world.sites[site].label.revision);
 
+        let mut lags_a_state = false;
         let mut devices = BTreeMap::<String, Verdict>::new();
         let mut note = |table: &str, (_, id): &Port, verdict: Verdict| {
             let worst = devices.entry(format!("{table}/{id}")).or_insert(Verdict::Seen);
@@ -54,6 +77,7 @@ impl Inspector {
                 }
                 Some(_) => Verdict::Behind,
             };
+            lags_a_state |= matches!(output.kind, OutputKind::State(_)) && verdict == Verdict::Behind;
             note(table, &output.port, verdict);
         }
         for (site, (port, left)) in sites.flat_map(|at| world.sites[at].dropped.iter().map(move |it| (at, it))) {
@@ -67,10 +91,16 @@ impl Inspector {
             note(&output.table, port, verdict);
         }
         for Unclaimed { program, table, port, site, value } in unclaimed {
-            // Another program may hold it as low.
-            let is_held = |it: &&OutputReport| it.written.is_some_and(|written| written.value <= value);
+            // Another program may hold it as low. An override does so only until it is lifted.
+            let is_held = |it: &&OutputReport| {
+                it.written.is_some_and(|written| written.value <= value && !allowed(it).is_bounded_at(written.value))
+            };
             let held = picture.reported_at(site, &port).map(|(_, reported)| reported).filter(is_held);
             note(&table, &port, held.map_or(Verdict::Unclaimed(program, value), Verdict::at_the_equipment));
+        }
+        if touched.is_some_and(|it| it.moves_a_state) && (lags_a_state || self.moves.is_recent(since, picture.refresh))
+        {
+            devices.values_mut().for_each(|verdict| *verdict = Verdict::Untaken.max(verdict.clone()));
         }
         Ok(Reach { refresh_ms: picture.refresh.as_millis() as u32, ..sum_up(devices) })
     }

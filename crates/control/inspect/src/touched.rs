@@ -19,6 +19,8 @@ pub struct Touched<'s> {
     own_outputs: Option<BTreeSet<&'s str>>,
     /// Whether it can end a program's claim on a device that another goes on setting, and whose plans then stay as they are.
     may_end_a_claim: bool,
+    /// Whether some rule that moves a state reads it.
+    pub moves_a_state: bool,
 }
 
 /// A value that the changed rows would give a device, if their program claimed it.
@@ -44,7 +46,11 @@ impl<'s> Touched<'s> {
             !program.name.is_main() && program.relations_behind(read.map(|atom| atom.relation)).contains(&fact)
         };
         let may_end_a_claim = readers.iter().any(covers_by_it);
-        Some(Touched { fact, ids: ids.unwrap_or_default(), own_outputs, may_end_a_claim })
+        let moves_a_state = readers.iter().any(|&(program, fact)| {
+            let commands = (0..program.relations.len()).filter_map(|it| program.commands_of(it));
+            program.relations_behind(commands).contains(&fact)
+        });
+        Some(Touched { fact, ids: ids.unwrap_or_default(), own_outputs, may_end_a_claim, moves_a_state })
     }
 
     /// `is_replanned` if some plan of the output has changed since.
@@ -83,9 +89,23 @@ fn own_outputs(program: &Program, fact: RelationId) -> Option<Vec<&str>> {
 
 impl Inspector {
     /// A row for a whole feeder may well be meant only for the devices that its program claims. But not if it turns them off.
+    ///
+    /// A device is left out if the same rows hold it as low in a program that does claim it.
     pub(crate) fn unclaimed(&self, atlas: &Arc<Atlas>, touched: &Touched) -> Result<Vec<Unclaimed>, Error> {
+        let mut all = self.held_by(atlas, touched, false)?;
+        if !all.is_empty() {
+            let claimed = self.held_by(atlas, touched, true)?;
+            let claimed = BTreeSet::from_iter(claimed.into_iter().map(|it| (it.port, it.value)));
+            let lowest = |port: &Port| claimed.range((port.clone(), Number::LARGEST.negated())..).next();
+            all.retain(|it| lowest(&it.port).is_none_or(|(port, value)| *port != it.port || *value > it.value));
+        }
+        Ok(all)
+    }
+
+    /// In each program, of the devices that it `claims`, or else of the others.
+    fn held_by(&self, atlas: &Arc<Atlas>, touched: &Touched, claims: bool) -> Result<Vec<Unclaimed>, Error> {
         let mut all = Vec::new();
-        for program in atlas.programs.iter().filter(|it| !it.name.is_main()) {
+        for program in atlas.programs.iter().filter(|it| claims || !it.name.is_main()) {
             let Some(fact) = program.relation_named(touched.fact) else { continue };
             let is_leased =
                 |id: &RelationId| program.relations[*id].has_setpoints() && program.relations[*id].role == Role::Plain;
@@ -99,7 +119,7 @@ impl Inspector {
             for output in outputs {
                 let (prepared, relation) = (&world.in_force, &program.relations[output]);
                 let is_claimed = |id: &str| prepared.with_reference(|it| it.failsafe(&relation.name, id).is_some());
-                let others = prepared.devices(output).filter(|(id, ..)| !is_claimed(id));
+                let others = prepared.devices(output).filter(|(id, ..)| is_claimed(id) == claims);
                 let others = BTreeMap::from_iter(others.map(|(id, site, _)| (&**id, site)));
                 if others.is_empty() {
                     continue;

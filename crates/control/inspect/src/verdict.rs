@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use poletop_language::Number;
+use poletop_language::{LIMIT, Number};
 use poletop_plan::evidence::Standing;
 use poletop_plan::{Command, OutputKind, ProgramName, Revision, Take};
 use poletop_protocol::report::{OutputReport, Source};
@@ -74,8 +74,11 @@ impl Output {
         }
         let OutputKind::Leased { take, .. } = self.kind else { return verdict };
         let asked = command.and_then(Command::setpoint).or(self.failsafe());
-        let is_looser =
-            |&(asked, held): &(Number, Number)| asked != held && take.unwrap_or(Take::Min).prefers(asked, held);
+        let is_looser = |&(asked, held): &(Number, Number)| {
+            let is_a_cut =
+                *self.port.0 == *LIMIT || (asked.min(Number::ZERO)..=asked.max(Number::ZERO)).contains(&held);
+            asked != held && (take.unwrap_or(Take::Min).prefers(asked, held) || !is_a_cut)
+        };
         let overridden = asked.map(|asked| (asked, allowed(reported).bound(asked))).filter(is_looser);
         overridden.map_or(verdict, |(_, held)| Verdict::Overridden(held))
     }

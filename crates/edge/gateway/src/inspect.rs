@@ -214,7 +214,13 @@ impl Gateway {
                 let (value, (source, revision)) = (self.inspection.in_force(port, last.value), port.origin_of(last));
                 Written { value, source, revision, version: last.version }
             };
-            let obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
+            let mut obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
+            // With answers, its claims tell as much.
+            if let Some(Obeyed { command: poletop_plan::Command::Set(value), .. }) =
+                obeyed.as_mut().filter(|_| !wants_answers)
+            {
+                *value = port.overruled_claim(now).unwrap_or(*value);
+            }
             let output = OutputReport {
                 device: port.device.id.clone(),
                 // The driver may have spared a command that was in force.

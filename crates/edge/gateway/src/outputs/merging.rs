@@ -217,6 +217,13 @@ impl Port {
         (source, self.revision_of_plans(|port| port.last().map(|claim| claim.revision).unwrap_or_default()))
     }
 
+    /// What the programs' claims come to, if an override has moved that. Each claimant has written its own within the bounds.
+    pub fn overruled_claim(&self, now: Instant) -> Option<Number> {
+        let claims = self.claimants.iter().filter(|it| it.standing != Membership::Gone && !it.port.abstains());
+        let values = claims.filter_map(|it| it.port.claim.as_ref()).map(|it| it.computed(now).unwrap_or(it.failsafe));
+        self.tightest(values).filter(|&value| self.is_merging() && !self.bounding.allowed.includes(value))
+    }
+
     /// The program whose claim is in force, unless it has only ever had `main`.
     pub(super) fn winner(&self) -> Option<&Claimant> {
         self.claimants.get(self.winner).filter(|_| self.is_merging())
