@@ -1,0 +1,13 @@
+# An old disk's fail-safe replaces a held value after a blackout
+
+**Found by** a tester (a model) who wrote none of the code. The story was listed as fixed, and set aside, so nothing played it.
+
+**How it showed.** An output with a register map and no timer had been leased, and was then declared `hold` and given 1 kW. Every controller restarted, and the gateway came back with a disk from before that deploy. It wrote the old fail-safe of 3 kW. The build `1dd232bf` did not.
+
+**Cause.** The old disk's plan makes a debt, which `pay_if_held` pays. Only a host that remembers the gateway on a later plan cancels it. Hosts stored that until `ff8d6bc5`, which [took it out](../dropped-in-the-plan.md) and left the story's listing as it was.
+The gateway sees just what it would if it had died before the deploy, when the write is owed.
+
+**Fix.** Open. Hosts must store that revision again, perhaps in the record that they keep for each gateway. That changes what nodes tell each other after a restart, and there was no time to play the simulated tests on it.
+To drop the debt would leave a computed value with no lease at equipment that has no timer.
+
+**Test.** The story `old_failsafe_reaches_equipment_with_no_timer_after_a_blackout`, which is listed as open.
