@@ -6,6 +6,8 @@
 
 **Cause.** `only_ends_a_lease` in `crates/edge/drivers/src/socket/client.rs` sends `ended` in place of the write to every client, though `hello` still says protocol 1 and no client has said that it knows `ended`.
 
-**Fix.** Open.
+**Fix.** A client is sent `ended` only if an offer of its has `"ended":true`. Any other gets the write with the version 0, as in release 0.6.0. A higher `protocol` in `hello` was rejected, since an old driver may check that, and it would not say what the driver knows.
 
-**Test.** The story [`a_driver_written_for_the_last_release_gets_no_failsafe_after_a_reboot`](../../testbed/checks/bugs/tests/core/a_driver_written_for_the_last_release_gets_no_failsafe_after_a_reboot.py).
+**Cost.** A driver that does not say so can have a stop undone by an old disk, as in 0.6.0. That release refuses the new field, so the checks' clients give it in an empty offer of its own.
+
+**Test.** The story [`a_driver_written_for_the_last_release_gets_no_failsafe_after_a_reboot`](../../testbed/checks/bugs/tests/core/a_driver_written_for_the_last_release_gets_no_failsafe_after_a_reboot.py). And `a_client_that_has_not_said_that_it_knows_ended_is_written_the_failsafe`.

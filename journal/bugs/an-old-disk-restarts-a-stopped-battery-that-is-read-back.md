@@ -6,6 +6,8 @@
 
 **Cause.** `only_ends_a_lease` in `crates/edge/drivers/src/socket/client.rs` gives way to any override on the disk, even one that the device is within. `end_lease` in `crates/edge/drivers/src/lib.rs` spares a lower value only for `limit`.
 
-**Fix.** Open.
+**Fix.** An override on the disk forces the write only if it leaves one value, or the client reads back a value beyond it, or has read nothing back a second after it connected. Otherwise the client is sent `ended`, once.
+
+**Cost.** Under such an override, a client that reads nothing back gets its write a second later.
 
 **Test.** The story [`an_old_disk_restarts_a_stopped_battery_that_is_read_back`](../../testbed/checks/bugs/tests/core/an_old_disk_restarts_a_stopped_battery_that_is_read_back.py).

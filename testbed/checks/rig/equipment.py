@@ -25,6 +25,7 @@ class SocketClient:
     """
 
     has_own_timer = False
+    knows_ended = True
 
     def __init__(
         self,
@@ -67,6 +68,9 @@ class SocketClient:
             sleep(0.05)
 
     def _talk(self, link: socket.socket) -> None:
+        # An earlier release refuses the field, so it has a line of its own.
+        if self.knows_ended:
+            send(link, type="offer", devices=[], ended=True)
         send(link, type="offer", devices=self.offered(), **({"own_timer": True} if self.has_own_timer else {}))
         self.listener = background(self._listen, link)
         due = now() if self.first is None else now() + (self.first - now()) % self.period
@@ -86,7 +90,7 @@ class SocketClient:
     def _listen(self, link: socket.socket) -> None:
         with contextlib.suppress(OSError), link.makefile() as lines:
             # A gateway that is killed may leave half a line.
-            for text in (it for it in lines if it.endswith("\n")):
+            for text in (it for it in lines if it.endswith("\n") and "unknown field `ended`" not in it):
                 self.hear(text, link)
 
 

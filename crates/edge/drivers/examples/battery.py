@@ -32,7 +32,7 @@ def serve(link, device, battery, write):
     def send(**message):
         link.sendall(json.dumps(message).encode() + b"\n")
 
-    send(type="offer", devices=[device], outputs=["charge"])
+    send(type="offer", devices=[device], outputs=["charge"], ended=True)
     unread, next_sample = b"", now()
     while True:
         if select.select([link], [], [], max(0, next_sample - now()))[0]:

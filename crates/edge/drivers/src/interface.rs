@@ -43,6 +43,8 @@ pub enum Event {
     OwnTimer(DeviceName, Option<OwnTimer>),
     /// Sent when what is known of an output changes, after [`Drivers::watch`](crate::Drivers::watch).
     Evidence { device: DeviceName, output: Arc<str>, evidence: Evidence },
+    /// What an output held, if it can be read, just before a write that must not raise it was first sent or withheld.
+    Found { device: DeviceName, output: Arc<str>, held: Option<Number> },
     /// A renewal of this version came after its lease had ended, and was ignored.
     LateRenewal { device: DeviceName, output: Arc<str>, version: u64 },
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).

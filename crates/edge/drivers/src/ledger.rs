@@ -65,13 +65,15 @@ struct Entry {
     /// The device may be another gateway's, so what it holds is no fault.
     is_only_if_vacant: bool,
     spared: Option<Spared>,
+    /// Whether the gateway has been told what the device held before this write.
+    is_found: bool,
     /// The last value that the gateway was told the output has in place of this write's.
     moved_to: Option<Number>,
 }
 
 pub const LEFT: &str = "it holds another value, which its gateway leaves until it has a permit";
 
-/// The values that an unnumbered fail-safe does not replace, if the device is read to have one.
+/// The values that a fail-safe does not replace, if the device is read to have one.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Spared {
     pub lower: bool,
@@ -127,6 +129,7 @@ impl Ledger {
                 is_resting: false,
                 is_only_if_vacant: false,
                 spared: None,
+                is_found: false,
                 moved_to: None,
             },
         );
@@ -154,6 +157,15 @@ impl Ledger {
         self.outputs.borrow().get(name).and_then(|entry| Some((entry.spared?, entry.write.value)))
     }
 
+    /// The newest write is about to be sent or withheld.
+    pub fn note_found(&self, name: &OutputName, held: Option<Number>) {
+        self.update(name, |entry| {
+            if !std::mem::replace(&mut entry.is_found, true) {
+                self.report(Event::Found { device: name.0.clone(), output: name.1.clone(), held });
+            }
+        });
+    }
+
     /// The newest write cannot go before a poll, so it must not keep that from its turn.
     pub fn await_a_read(&self, name: &OutputName) {
         self.update(name, |entry| entry.failures = MOST_FAILURES);
@@ -171,6 +183,7 @@ impl Ledger {
 
     /// The device shows no setpoint.
     pub fn rouse(&self, name: &OutputName) {
+        self.note_found(name, None);
         self.update(name, |entry| (entry.is_resting, entry.arrived, entry.failures) = (false, None, 0));
     }
 

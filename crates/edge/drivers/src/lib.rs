@@ -18,6 +18,7 @@
 //!         Event::WriteOnly(outputs) => println!("{outputs:?} cannot be read back"),
 //!         Event::Clamps(outputs) => println!("{outputs:?} are kept within bounds"),
 //!         Event::Evidence { device, output, evidence } => println!("{device} {output}: {evidence:?}"),
+//!         Event::Found { device, output, held } => println!("{device} {output} had {held:?}"),
 //!         Event::LateRenewal { device, output, .. } => println!("{device} {output} has lapsed"),
 //!         Event::Moved { device, output, value, .. } => println!("{device} {output} is now at {value}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
@@ -143,7 +144,7 @@ impl Drivers {
         self.send(Command::WriteIfVacant(write));
     }
 
-    /// The same, for an unnumbered fail-safe that is not to be sent while the device is read to have a lower value.
+    /// The same, for a fail-safe that is not to be sent while the device is read to have a lower value.
     pub fn write_unless_higher(&self, write: Write) {
         self.send(Command::WriteUnless(write, Spared { lower: true, unleased: false, unknown: false }));
     }

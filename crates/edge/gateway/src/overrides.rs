@@ -256,6 +256,11 @@ impl Gateway {
         self.devices.outputs.note_evidence(device, output, evidence);
     }
 
+    /// What the equipment had as the driver came to an [`Action::WriteUnlessHigher`](crate::Action::WriteUnlessHigher), if it could tell.
+    pub fn handle_found(&mut self, device: &DeviceName, output: &str, held: Option<poletop_number::Number>) {
+        self.devices.outputs.note_found(device, output, held);
+    }
+
     /// Each override that the gateway would now confirm for a device.
     pub fn confirmed_overrides(&self) -> impl Iterator<Item = (&Override, &DeviceName)> {
         let is_on_disk = self.out.disk.has_synced(self.overrides.edition);

@@ -69,6 +69,8 @@ class Small(Cluster):
 class Equipment(SocketClient):
     """It keeps sending `readings`, which a case may replace with others or with a function that gives them."""
 
+    knows_ended = False
+
     def __init__(self, cluster: Small, gateway: str, readings: Readings) -> None:
         self.readings: Readings | Callable[[], Readings] = readings
         self.writes: list[dict[str, Any]] = []

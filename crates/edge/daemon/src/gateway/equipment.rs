@@ -107,6 +107,7 @@ impl Driver for Equipment {
                     gateway.handle_late_renewal(&device, &output, version)
                 }
                 Event::Evidence { device, output, evidence } => gateway.handle_evidence(&device, &output, evidence),
+                Event::Found { device, output, held } => gateway.handle_found(&device, &output, held),
                 Event::Trouble(device, trouble) => {
                     let kind = |kind| match kind {
                         poletop_drivers::TroubleKind::Unread => TroubleKind::Unread,

@@ -289,8 +289,8 @@ impl Writer {
         }
         self.look_at_the_timer(equipment, name);
         if let Some((spared, value)) = self.seat.ledger.spared(name) {
-            let is_allowed =
-                matches!(equipment.sight(&name.1), Sight::Holds(it) if self.seat.ledger.allowed(name).includes(it));
+            let held = if let Sight::Holds(held) = equipment.sight(&name.1) { Some(held) } else { None };
+            let is_allowed = held.is_some_and(|it| self.seat.ledger.allowed(name).includes(it));
             let may_stay = equipment.last_sent(&name.1).is_none() && equipment.has_no_lease(&name.1) && is_allowed;
             if spared.unleased && may_stay && !self.seat.ledger.roster.hides_its_timer(&name.0) {
                 self.seat.ledger.set_status(name, Status::Written);
@@ -298,6 +298,7 @@ impl Writer {
                 return None;
             }
             if spared.lower && equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value) {
+                self.seat.ledger.note_found(name, held.or(Some(value)));
                 self.seat.ledger.rest(name);
                 return None;
             }
@@ -308,6 +309,7 @@ impl Writer {
                 self.seat.ledger.await_a_read(name);
                 return None;
             }
+            self.seat.ledger.note_found(name, held);
         }
         let (newest, has_arrived) = (self.newest(equipment, name)?, self.seat.ledger.has_arrived(name));
         let is_held = newest.hold.is_some();

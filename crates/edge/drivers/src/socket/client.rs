@@ -14,7 +14,7 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::evidence::Taken;
-use poletop_plan::overrides::{Allowed, LIMIT};
+use poletop_plan::overrides::Allowed;
 use socket2::Socket;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -55,6 +55,9 @@ struct State {
     /// Each device that it offers, with its outputs. `None` accepts any output.
     devices: BTreeMap<DeviceName, Option<Arc<[Arc<str>]>>>,
     is_watching: bool,
+    /// Whether it has said that it obeys `ended`, and the fail-safe in each that it has been sent since the output's last write.
+    knows_ended: bool,
+    ended: BTreeMap<OutputName, Number>,
     /// What it has said about outputs that are not getting through.
     troubles: BTreeMap<OutputName, Status>,
     /// The outputs of which it has said anything, and whether that has included what they hold.
@@ -122,6 +125,10 @@ impl Client {
         self.introduce(self.ledger.outputs_of(&device));
     }
 
+    pub fn note_ended(&self, knows_it: bool) {
+        self.state.borrow_mut().knows_ended |= knows_it;
+    }
+
     pub fn watch(&self) {
         self.state.borrow_mut().is_watching = true;
         self.introduce(self.ledger.outputs());
@@ -141,6 +148,7 @@ impl Client {
         state.holdings.retain(|output, _| output.0 != *device);
         state.last_read.retain(|output, _| output.0 != *device);
         state.backlogs.retain(|output, _| output.0 != *device);
+        state.ended.retain(|output, _| output.0 != *device);
     }
 
     /// The client's own word on an output, which stands until it gives another.
@@ -232,21 +240,36 @@ impl Client {
     /// Whether the newest write must not raise the output, and would or could.
     fn withholds(&self, state: &mut State, output: &OutputName) -> bool {
         let Some((_, value)) = self.ledger.spared(output).filter(|(spared, _)| spared.lower) else { return false };
-        match state.last_read.get(output) {
-            Some(&held) if is_below(held, value) => self.ledger.settle(output, Status::Unsupported(LEFT.into())),
-            None if now() < self.connected + FIRST_READING => self.wake_by(state, self.connected + FIRST_READING),
-            _ => return false,
+        if self.awaits_a_reading(state, output) {
+            return true;
         }
-        state.withheld.insert(output.clone());
-        true
+        let held = state.last_read.get(output).copied();
+        self.ledger.note_found(output, held);
+        let would_raise = held.is_some_and(|held| is_below(held, value));
+        if would_raise {
+            self.ledger.settle(output, Status::Unsupported(LEFT.into()));
+            state.withheld.insert(output.clone());
+        }
+        would_raise
+    }
+
+    fn awaits_a_reading(&self, state: &mut State, output: &OutputName) -> bool {
+        let is_early = !state.last_read.contains_key(output) && now() < self.connected + FIRST_READING;
+        if is_early {
+            self.wake_by(state, self.connected + FIRST_READING);
+            state.withheld.insert(output.clone());
+        }
+        is_early
     }
 
     /// Whether the newest write is an old disk's for all that is known, and is neither sure to tighten nor what an override needs.
-    fn only_ends_a_lease(&self, state: &State, output: &OutputName) -> bool {
-        self.ledger.spared(output).is_some_and(|(spared, value)| {
-            let tightens = spared.lower && (value <= Number::ZERO || state.last_read.contains_key(output));
-            spared.unknown && !tightens && self.ledger.allowed(output) == Allowed::ANYTHING
-        })
+    fn only_ends_a_lease(&self, state: &mut State, output: &OutputName) -> bool {
+        let Some((spared, value)) = self.ledger.spared(output) else { return false };
+        let (allowed, held) = (self.ledger.allowed(output), state.last_read.get(output).copied());
+        let is_pinned = allowed.at_most.is_some() && allowed.at_most <= allowed.at_least;
+        let tightens = is_pinned || spared.lower && (value <= Number::ZERO || held.is_some());
+        let is_within = allowed == Allowed::ANYTHING || held.is_some_and(|held| allowed.includes(held));
+        state.knows_ended && spared.unknown && !tightens && (is_within || self.awaits_a_reading(state, output))
     }
 
     fn wanted(&self, output: &OutputName) -> Option<Number> {
@@ -397,13 +420,17 @@ impl Client {
             return Ok(true);
         }
         if !has_arrived && state.accepts(output) && self.only_ends_a_lease(state, output) {
-            // A limit that is read back later may yet be tightened.
-            state.withheld.extend((*output.1 == *LIMIT).then(|| output.clone()));
-            let mut line = ToClient::ended(&write).to_line();
-            state.unsent = line.split_off(self.send(&line)?);
+            // What is read back later may yet need the write.
+            state.withheld.insert(output.clone());
+            if state.ended.get(output) != Some(&write.value) {
+                let mut line = ToClient::ended(&write).to_line();
+                state.unsent = line.split_off(self.send(&line)?);
+                state.ended.insert(output.clone(), write.value);
+            }
             self.ledger.settle(output, Status::Unsupported(ENDED.into()));
             return Ok(true);
         }
+        state.ended.remove(output);
         if let Some(holding) = state.holdings.get_mut(output) {
             holding.follow(&output.1, self.wanted(output));
         }

@@ -196,7 +196,8 @@ impl Server {
             Ok(device)
         };
         match serde_json::from_slice(line)? {
-            FromClient::Offer { devices, outputs, identities, own_timer } => {
+            FromClient::Offer { devices, outputs, identities, own_timer, ended } => {
+                client.note_ended(ended);
                 self.offer(client, &devices, (outputs, own_timer), &identities)?
             }
             FromClient::Watch {} => client.watch(),

@@ -26,6 +26,9 @@ pub enum FromClient {
         identities: BTreeMap<String, String>,
         #[serde(default)]
         own_timer: bool,
+        /// Whether it obeys [`ToClient::Ended`].
+        #[serde(default)]
+        ended: bool,
     },
     Watch {},
     Readings {

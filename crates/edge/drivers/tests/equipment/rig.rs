@@ -149,7 +149,7 @@ impl Gateway {
                 }
                 Event::Trouble(device, trouble) => _ = self.troubles.insert(device.id.to_string(), trouble),
                 Event::LateRenewal { version, .. } => self.late_renewals.push(version),
-                Event::Moved { .. } => {}
+                Event::Moved { .. } | Event::Found { .. } => {}
                 Event::LetGo(device) => self.let_go.push(device),
                 Event::Status { device, output, status } => {
                     self.statuses.insert(format!("{} {output}", device.id), status);

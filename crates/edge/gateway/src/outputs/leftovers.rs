@@ -9,6 +9,7 @@ use poletop_plan::kept::{Memo, SavedState};
 use poletop_plan::overrides::Allowed;
 use poletop_plan::{Output, OutputKind, Revision};
 
+use super::unclaimed::Unclaimed;
 use super::{Outputs, Port, Right};
 use crate::driver::Owed;
 use crate::outside::Outside;
@@ -21,6 +22,7 @@ pub struct Dropping {
     pub since: Revision,
     /// Whether an earlier start has given it that fail-safe.
     pub was_made_safe: bool,
+    pub unclaimed: Option<Unclaimed>,
 }
 
 impl Outputs {
@@ -29,7 +31,7 @@ impl Outputs {
     pub fn note_owed_failsafes(&mut self, out: &Outside) {
         for port in &mut self.ports {
             match &mut port.dropping {
-                Some(dropping) => dropping.was_made_safe = true,
+                Some(dropping) => dropping.was_made_safe |= dropping.unclaimed.is_none(),
                 None => port.writer.owed = port.assigned_failsafe(),
             }
         }
@@ -42,6 +44,7 @@ impl Outputs {
             let port = &mut self.ports[port];
             (port.writer.owed, port.kept_failsafe) = (Some((revision, failsafe)), Some((revision, failsafe)));
             port.dropping = port.dropping.map(|it| Dropping { was_made_safe: false, ..it });
+            port.owe_its_own(failsafe);
         }
     }
 
@@ -81,6 +84,7 @@ impl Port {
             Some((last.revision, self.declared_failsafe()))
         };
         match (&self.assigned, self.dropping) {
+            (_, Some(Dropping { unclaimed: Some(it), .. })) => self.assigned_failsafe().filter(|_| it.is_owed),
             (_, Some(_)) => self.failsafe_due(),
             (None, None) => self.writer.owed.or(self.undelivered).or_else(running),
             (Some(_), None) if self.is_leased() => self.kept_failsafe,

@@ -21,6 +21,7 @@ mod returning;
 mod rights;
 mod scheduled;
 mod taking;
+mod unclaimed;
 mod watching;
 mod writer;
 
@@ -239,11 +240,18 @@ impl Outputs {
         }
         for &Dropped { ref output, since } in dropped {
             let place = self.find_or_add(output, now);
-            let same = before(place).1.filter(|dropping| dropping.since == since);
-            let port = &mut self.ports[place];
-            port.dropping = same.or(Some(Dropping { since, was_made_safe: since == Dropped::NEVER_SET }));
+            let ((assigned, dropping), port) = (before(place), &mut self.ports[place]);
+            let same = dropping.filter(|dropping| dropping.since == since);
+            port.dropping = same.or(Some(Dropping { since, was_made_safe: false, unclaimed: None }));
             (port.assigned, port.floor) = (Some((revision, output.kind.clone())), port.floor.max(revision));
+            if let Some(rated) = output.kind.failsafe().filter(|_| since == Dropped::NEVER_SET) {
+                port.follow_as_unclaimed(rated, assigned.and_then(|(_, kind)| kind.failsafe()), dropping);
+            }
             port.writer.owed = port.writer.owed.and(port.assigned_failsafe());
+        }
+        // One that has left the assignment is still only lowered.
+        for port in self.ports.iter_mut().filter(|port| port.assigned.is_some() && port.unclaimed().is_none()) {
+            port.writer.must_not_raise = false;
         }
         for port in self.ports.iter_mut().filter(|port| !port.is_served()) {
             port.held.lose_track(now);

@@ -29,8 +29,9 @@ pub struct Watched {
 
 impl Outputs {
     pub fn note_evidence(&mut self, device: &DeviceName, output: &str, evidence: Evidence) {
-        let port = self.ports.find_mut(device, |port| port.is(device, output));
-        if let Some(watched) = port.and_then(|port| port.watched.as_mut()) {
+        let Some(port) = self.ports.find_mut(device, |port| port.is(device, output)) else { return };
+        evidence.taken.into_iter().for_each(|taken| port.note_arrival(taken.version));
+        if let Some(watched) = &mut port.watched {
             watched.evidence = evidence;
         }
     }

@@ -25,6 +25,8 @@ pub struct Writer {
     pub if_vacant: Option<Number>,
     /// Whether the driver has been told not to keep `last` in force.
     pub is_left_alone: bool,
+    /// Whether the device may have a lower limit of its own, which no write is to replace.
+    pub must_not_raise: bool,
     /// The revision and the fail-safe of a lease that an earlier start may have left in force.
     pub owed: Option<(Revision, Number)>,
     /// That with the longest lease, of the plans that have had the output in this start.
@@ -51,6 +53,7 @@ impl Writer {
             backers,
             if_vacant: None,
             is_left_alone: false,
+            must_not_raise: false,
             owed: None,
             slowest: Timing::USUAL,
             unmerged: None,
@@ -79,6 +82,9 @@ impl Writer {
     /// All that the driver is told of the output goes this way.
     pub fn tell(&mut self, action: Action, out: &mut Outside) {
         match (&mut self.unmerged, action) {
+            (None, Action::Write(write) | Action::EndLease { write, .. }) if self.must_not_raise => {
+                out.actions.push_back(Action::WriteUnlessHigher(write));
+            }
             (None, action) => out.actions.push_back(action),
             (Some(writes), Action::Write(write)) => _ = writes.push_snug(write),
             (Some(_), _) => {}

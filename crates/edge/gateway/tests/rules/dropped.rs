@@ -48,11 +48,61 @@ fn a_stop_reaches_it_and_is_confirmed_and_lifted_whatever_the_disk() {
     }
 }
 
+/// Its rating is 10 kW.
+fn never_set(revision: u64) -> Plan {
+    let mut plan = dropping(revision, 10.0);
+    plan.dropped[0].since = poletop_plan::Dropped::NEVER_SET;
+    plan
+}
+
+fn find(rig: &mut Rig, kw: Option<f64>) {
+    assert!(rig.must_not_raise);
+    rig.gateway.handle_found(&crate::host::device(), "limit", kw.map(poletop_number::Number::from_f64));
+    rig.wait(2 * LEASE);
+}
+
+#[test]
+fn an_unclaimed_limit_is_only_lowered_and_then_gets_what_it_had_through_any_restart() {
+    for (found, at_most_kw, during, after) in
+        [(Some(1.0), 3.0, 1.0, 1.0), (Some(4.0), 0.0, 0.0, 4.0), (None, 0.0, 0.0, 10.0)]
+    {
+        let mut rig = Rig::new(never_set(1));
+        rig.wait(3 * START);
+        rig.impose(at_most(at_most_kw));
+        rig.wait(2 * LEASE);
+        find(&mut rig, found);
+        assert_eq!((rig.equipment(), rig.gateway.confirmed_overrides().count()), ([during; 2], 1));
+        rig.takes_writes = false;
+        rig.lift(1);
+        rig.wait(2 * LEASE);
+        rig.takes_writes = true;
+        for is_owed in [true, false] {
+            rig.written();
+            rig.restart(rig.disk.clone());
+            rig.wait(3 * START);
+            assert_eq!(rig.written().pop(), is_owed.then_some((after, Lapse)));
+        }
+    }
+}
+
+#[test]
+fn a_limit_whose_claim_the_keepers_have_forgotten_keeps_its_own_failsafe() {
+    let mut rig = long_limited_to(5.0);
+    let failsafe = rig.equipment()[1];
+    rig.deploy(never_set(2));
+    rig.wait(3 * LEASE);
+    assert_eq!((rig.equipment(), rig.is_driven), ([failsafe; 2], false));
+    rig.impose(at_most(0.0));
+    rig.wait(2 * LEASE);
+    find(&mut rig, None);
+    rig.lift(1);
+    rig.wait(2 * LEASE);
+    assert_eq!(rig.equipment(), [failsafe; 2]);
+}
+
 #[test]
 fn a_device_that_no_program_has_claimed_is_written_only_by_a_stop_and_its_lift() {
-    let mut plan = dropping(1, 10.0);
-    plan.dropped[0].since = poletop_plan::Dropped::NEVER_SET;
-    let mut rig = Rig::new(plan);
+    let mut rig = Rig::new(never_set(1));
     rig.wait(3 * START);
     assert!(rig.writes.is_empty() && rig.if_vacant.is_none());
     rig.impose(at_most(0.0));

@@ -16,6 +16,8 @@ from rig.story import WITHOUT, main, needs, until
 
 
 class Older(Equipment):
+    knows_ended = WITHOUT
+
     def hear(self, text, link):
         if WITHOUT or json.loads(text)["type"] != "ended":
             super().hear(text, link)
