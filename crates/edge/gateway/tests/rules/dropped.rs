@@ -92,6 +92,8 @@ fn a_limit_whose_claim_the_keepers_have_forgotten_keeps_its_own_failsafe() {
     rig.deploy(never_set(2));
     rig.wait(3 * LEASE);
     assert_eq!((rig.equipment(), rig.is_driven), ([failsafe; 2], false));
+    let seen = poletop_plan::evidence::Evidence::seen(rig.last().version, rig.last().value);
+    rig.gateway.handle_evidence(&crate::host::device(), "limit", seen);
     rig.impose(at_most(0.0));
     rig.wait(2 * LEASE);
     find(&mut rig, None);
