@@ -1,0 +1,11 @@
+# A grid model lifted a tag under a plain `--yes`
+
+**Found by** a tester (a model) who wrote none of the code. Suggested rank: 1.
+
+**How it showed.** `deploy --grid DIR --yes` changed a cell that a tag's rule reads, and the tagged inverter started, with no word of the tag. So did `grid put`, with no `--yes` at all. The same deploy is refused if it also names the unchanged program.
+
+**Cause,** by reading. Only the preview finds such a loss. `Guard::review` (`crates/cli/poletop/src/guard.rs`) skips it for a grid model with `--yes`, and `grid put` (`commands/grid.rs`) never has one.
+
+**Fix.** Open.
+
+**Test.** The story `a_plain_yes_lifts_a_tag_by_a_grid_model`, in `testbed/checks/bugs`.
