@@ -1,0 +1,11 @@
+# A fault of main has a crew's tag refused
+
+**Found by** the engineer (a model) who fixed a bug of the same kind. A tester (a model) who wrote none of the code showed it on `02399a4e`.
+
+**How it showed.** A crew's tag is refused because it would make `main` divide by zero, and the inverter runs on.
+
+**Cause,** by that engineer's account. `main` is never halted.
+
+**Fix.** Open.
+
+**Test.** The story [`a_fault_of_main_has_a_crews_tag_refused`](../../testbed/checks/bugs/tests/teams/a_fault_of_main_has_a_crews_tag_refused.py).

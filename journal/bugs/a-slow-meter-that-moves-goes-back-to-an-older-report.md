@@ -1,0 +1,11 @@
+# A slow meter that moves goes back to an older report
+
+**Found by** the engineer (a model) who fixed a bug of the same kind. A tester (a model) who wrote none of the code showed it on `02399a4e`.
+
+**How it showed.** A slow meter is moved to a gateway that missed its last report, and the feeder gets full power on the report from before the over-voltage.
+
+**Cause,** by that engineer's account. The new gateway takes the last sample that it was given for the meter's newest ([a sample's times](../a-samples-times.md)).
+
+**Fix.** Open.
+
+**Test.** The story [`a_slow_meter_that_moves_goes_back_to_an_older_report`](../../testbed/checks/bugs/tests/teams/a_slow_meter_that_moves_goes_back_to_an_older_report.py).

@@ -1,0 +1,11 @@
+# A timer counts through a pause in which its hosts restart
+
+**Found by** the engineer (a model) who fixed a bug of the same kind. A tester (a model) who wrote none of the code showed it on `02399a4e`.
+
+**How it showed.** A gateway is paused with its clock while all its hosts restart, and reconnects an inverter after 3 s of a 10 s delay.
+
+**Cause,** by that engineer's account. A gateway learns that it has lost time only from a host that knew its clock before (`crates/edge/gateway/src/timekeeping.rs`).
+
+**Fix.** Open.
+
+**Test.** The story [`a_timer_counts_through_a_pause_in_which_its_hosts_restart`](../../testbed/checks/bugs/tests/clocks/a_timer_counts_through_a_pause_in_which_its_hosts_restart.py).

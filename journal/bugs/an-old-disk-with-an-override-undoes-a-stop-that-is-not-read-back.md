@@ -1,0 +1,11 @@
+# An old disk with an override undoes a stop that is not read back
+
+**Found by** the engineer (a model) who fixed a bug of the same kind. A tester (a model) who wrote none of the code showed it on `02399a4e`.
+
+**How it showed.** A gateway that starts from an old disk with a loose override writes its fail-safe to a stopped inverter that reads nothing back.
+
+**Cause,** by that engineer's account. `only_ends_a_lease` in `crates/edge/drivers/src/socket/client.rs` gives way to any override on the disk.
+
+**Fix.** Open.
+
+**Test.** The story [`an_old_disk_with_an_override_undoes_a_stop_that_is_not_read_back`](../../testbed/checks/bugs/tests/core/an_old_disk_with_an_override_undoes_a_stop_that_is_not_read_back.py).
