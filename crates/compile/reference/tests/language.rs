@@ -211,8 +211,13 @@ fn a_latch_behind_a_view_of_many_rules_has_a_way_round_it_or_the_program_is_refu
         text += "c0(I, min 0) if inverter(I, B), trip(B, 1).";
         text.extend((0..depth).map(|n| format!("c{}(I, X) if c{n}(I, X).", n + 1)));
         text += &format!("limit(I, X) if c{depth}(I, X).");
-        poletop_language::check("test.rules", &text)?.refusing_hazards().map(|it| it.latches().len())
+        // Beside the written rule there is its way round, and its unfolding. Both bound the fail-safe, since the latch is a bus's.
+        let counts = |program: poletop_language::Program| {
+            let (latches, bounds) = (program.latches(), program.own_bounds().rules);
+            (latches.keys().filter(|it| !bounds.contains(it)).count(), bounds.len())
+        };
+        poletop_language::check("test.rules", &text)?.refusing_hazards().map(counts)
     };
-    assert_eq!([latches(2, 0).unwrap(), latches(100, 0).unwrap(), latches(2, 8).unwrap()], [2; 3]);
+    assert_eq!([latches(2, 0).unwrap(), latches(100, 0).unwrap(), latches(2, 8).unwrap()], [(1, 2); 3]);
     assert!(latches(2, 20).unwrap_err().to_string().contains("too many ways"));
 }
