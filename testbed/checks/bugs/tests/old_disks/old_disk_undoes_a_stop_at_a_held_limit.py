@@ -11,7 +11,7 @@ def story(poletop):
     c = OldDisks(poletop)
     c.must("override off limit --at-most 0 --reason fire")
     c.all_at(0)
-    c.deploy(holding(4))
+    c.deploy(holding(4), "--grid cluster/grid --shelve off")
     return c.moves_on_old_disks(is_blackout=True)
 
 
