@@ -8,6 +8,7 @@
 pub mod assignment;
 pub mod format3;
 pub mod format4;
+pub mod format5;
 pub mod gateway;
 pub mod keeper;
 

@@ -19,9 +19,9 @@ use crate::wire::{Entry, Question};
 use crate::{Action, Keeper, TICK};
 
 /// Raise it, with [`KEY`], in each release that changes the form or the meaning of a ledger or a step. See `migration`.
-pub const DISK_FORMAT: u32 = 5;
+pub const DISK_FORMAT: u32 = 6;
 /// Of the checksum that ends each record.
-const KEY: &str = "poletop keeper disk 5";
+const KEY: &str = "poletop keeper disk 6";
 /// How soon a disk that has failed is tried again. Gateways that have started may be waiting for the keepers.
 const RETRY: Duration = Duration::from_secs(1);
 /// The log is compacted once it is longer than the ledger, and than this. So a byte is written about twice at most.

@@ -1,17 +1,23 @@
 //! Makes a disk of today's format from those of earlier releases, which the crate `poletop-earlier` reads.
 
+use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
+use std::rc::Rc;
 
-use poletop_earlier::keeper::{self as old, Column, Declaration, Declared, Joined, format4};
-use poletop_language::{Kind, Relation, Role, Type};
+use poletop_earlier::keeper::{self as old, Column, Declaration, Declared, Joined, format4, format5};
+use poletop_language::{Kind, Programs, Relation, Role, Type};
 
 use crate::clock::Mark;
 use crate::{Record, disk};
 
+type Log = old::Log<format5::Ledger>;
+
 /// What earlier releases have left in a keeper's store.
 #[derive(Default, PartialEq)]
 pub struct EarlierLogs {
+    /// If there is one, the others have been migrated to it, and count for nothing.
+    pub format5: Vec<Vec<u8>>,
     pub format4: Vec<Vec<u8>>,
     /// Of format 2 or 3. It stayed when it was migrated to format 4, and operators may have gone back to it.
     pub before: Vec<Vec<u8>>,
@@ -41,13 +47,18 @@ impl EarlierLogs {
         keeper: &str,
         archive: impl FnOnce(Range<u64>) -> io::Result<Vec<Record>>,
     ) -> Result<Migrated, Unmigrated> {
+        // Its table names its format, so a first record that is of none is damaged.
+        let is_damaged = |log: &[Vec<u8>]| log.first().is_some_and(|first| old::format_of(first).is_none());
+        if is_damaged(&self.format5) {
+            return Ok(Migrated { record: None, unreadable: self.format5.len(), set_aside_from: None });
+        } else if !self.format5.is_empty() {
+            return migrated(read5(&self.format5, keeper).ok_or(Unmigrated::UnknownFormat)?, 0, None);
+        }
         let read = |records: &[Vec<u8>]| {
             let read = || old::read(records, keeper, &declarations).ok_or(Unmigrated::UnknownFormat);
             (!records.is_empty()).then(read).transpose()
         };
-        // Its table names its format, so a first record that is of none is damaged.
-        let is_damaged = self.format4.first().is_some_and(|first| old::format_of(first).is_none());
-        let (sound, lost) = self.format4.split_at(if is_damaged { 0 } else { self.format4.len() });
+        let (sound, lost) = self.format4.split_at(if is_damaged(&self.format4) { 0 } else { self.format4.len() });
         let archive = |revisions| Ok(archive(revisions)?.into_iter().map(as_earlier).collect());
         let Joined { log, set_aside_from } = match (read(&self.before)?, read(sound)?) {
             (Some(earlier), Some(later)) => {
@@ -56,23 +67,59 @@ impl EarlierLogs {
             (Some(log), None) | (None, Some(log)) => Joined { log, set_aside_from: None },
             (None, None) => return Ok(Migrated { record: None, unreadable: lost.len(), set_aside_from: None }),
         };
-        let unreadable = log.unreadable + lost.len();
-        Ok(Migrated { record: Some(record_of(log).ok_or(Unmigrated::UnknownFormat)?), unreadable, set_aside_from })
+        migrated(log.into(), lost.len(), set_aside_from)
     }
+}
+
+fn migrated(log: Log, lost: usize, set_aside_from: Option<u64>) -> Result<Migrated, Unmigrated> {
+    let unreadable = log.unreadable + lost;
+    Ok(Migrated { record: Some(record_of(log).ok_or(Unmigrated::UnknownFormat)?), unreadable, set_aside_from })
 }
 
 /// A backup's one record, in today's format if it was of an earlier one.
 pub fn of_a_backup(record: Vec<u8>) -> Vec<u8> {
-    old::read(std::slice::from_ref(&record), "", &declarations).and_then(record_of).unwrap_or(record)
+    let disk = std::slice::from_ref(&record);
+    let log = read5(disk, "").or_else(|| old::read(disk, "", &declarations).map(Log::from));
+    log.and_then(record_of).unwrap_or(record)
 }
 
-fn record_of(log: old::Log) -> Option<Vec<u8>> {
+fn read5(records: &[Vec<u8>], keeper: &str) -> Option<Log> {
+    // Each change of a fact asks about the programs in force.
+    let last = RefCell::new((Vec::<format5::Program>::new(), None));
+    old::read5(records, keeper, &|texts| {
+        let mut last = last.borrow_mut();
+        if !last.0.iter().eq(texts.iter().copied()) {
+            *last = (texts.iter().copied().cloned().collect(), linked(texts).map(Rc::new));
+        }
+        last.1.clone()
+    })
+}
+
+fn record_of(log: Log) -> Option<Vec<u8>> {
     let mark = log.mark.map(|(time, wall)| Mark { time, wall });
     Some(disk::record_of(&crate::ledger::upgrade(log.ledger)?, log.promised, mark))
 }
 
 fn as_earlier(Record { revision, previous, unix_s, operator, what, statement, signature }: Record) -> format4::Record {
     format4::Record { revision, previous, unix_s, operator, what, statement, signature }
+}
+
+fn linked(texts: &[&format5::Program]) -> Option<format5::Linked> {
+    let checked = texts.iter().map(|(name, text)| poletop_language::check(name, text).ok()).collect::<Option<_>>()?;
+    let (programs, mut linked) = (Programs::link(checked).ok()?, format5::Linked::default());
+    for program in programs.iter() {
+        for relation in &program.relations {
+            if let (Role::State { kept, .. }, Some(table)) = (relation.role, program.table_of(relation)) {
+                let columns = relation.columns.iter().skip(1).map(|it| &*it.name);
+                let state = format5::declaration(table, &relation.name, columns);
+                linked.states.insert(state);
+                linked.kept_states.extend(kept.then_some(state));
+            } else if relation.kind == Kind::Fact && program.switches_by(&relation.name) {
+                linked.switches.insert(relation.name.clone());
+            }
+        }
+    }
+    Some(linked)
 }
 
 fn declarations((name, text): &format4::Program) -> Option<Vec<Declaration>> {
@@ -114,7 +161,7 @@ mod tests {
     }
 
     fn content(old: format3::Ledger) -> Content {
-        Content::clone(&upgrade(old.upgrade(&declarations).unwrap()).unwrap().content)
+        Content::clone(&upgrade(old.upgrade(&declarations).unwrap().into()).unwrap().content)
     }
 
     #[test]

@@ -38,9 +38,9 @@ impl Saved {
 fn upgrade(old: old::Saved) -> Option<Saved> {
     let assignment = old.assignment.map(SealedAssignment::from);
     let revision = assignment.as_ref().and_then(SealedAssignment::revision).unwrap_or_default();
-    let mut states: Vec<_> = all(old.states, |row| state(row, old.number, revision))?;
+    let mut states: Vec<_> = all(old.states, |row| state(row.stamped(old.number, revision.0)))?;
     // Nothing says when these were last declared. If a deploy has voided one wrongly for that, the keepers' copy takes its place.
-    let mut dropped: Vec<_> = all(old.dropped_states, |row| state(row, old.number, Revision(0)))?;
+    let mut dropped: Vec<_> = all(old.dropped_states, |row| state(row.stamped(old.number, 0)))?;
     let in_use = BTreeSet::from_iter(states.iter().map(|row| (&row.device, &row.name)));
     dropped.retain(|row| !in_use.contains(&(&row.device, &row.name)));
     states.extend(dropped);

@@ -3,6 +3,7 @@
 mod format2;
 pub mod format3;
 pub mod format4;
+pub mod format5;
 #[cfg(test)]
 mod tests;
 mod two_logs;
@@ -17,8 +18,8 @@ use crate::whole;
 
 /// All that a log holds, committed or not, as the build that wrote it would have had at its next start.
 #[derive(Debug, PartialEq)]
-pub struct Log {
-    pub ledger: format4::Ledger,
+pub struct Log<Ledger = format4::Ledger> {
+    pub ledger: Ledger,
     /// The last era that its keeper pledged itself to.
     pub promised: u64,
     /// The keepers' time, and the calendar's.
@@ -60,10 +61,44 @@ pub fn format_of(first: &[u8]) -> Option<u32> {
 }
 
 /// Of the checksum that ends each record. Nothing else in a record says which format it is.
-const KEYS: [(u32, &str); 3] = [(2, format2::KEY), (3, format3::KEY), (4, format4::KEY)];
+const KEYS: [(u32, &str); 4] = [(2, format2::KEY), (3, format3::KEY), (4, format4::KEY), (5, format5::KEY)];
 
-/// `None` unless the disk is of an earlier format, and all of it that is not damaged can be read.
+/// `None` unless the disk is of format 4 or before, and all of it that is not damaged can be read.
 pub fn read(records: &[Vec<u8>], keeper: &str, declarations: Declarations) -> Option<Log> {
+    replayed(records, |format, first, entries| match format {
+        2 => replay3(format2::ledger(first)?, entries, format2::step, keeper)?.upgrade(declarations),
+        3 => replay3(format3::ledger(first)?, entries, format3::step, keeper)?.upgrade(declarations),
+        4 => replay4(whole(first)?, entries, keeper, declarations),
+        _ => None,
+    })
+}
+
+/// The same for format 5.
+pub fn read5(records: &[Vec<u8>], keeper: &str, linker: format5::Linker) -> Option<Log<format5::Ledger>> {
+    replayed(records, |format, first, entries| {
+        let mut ledger: format5::Ledger = whole(first).filter(|_| format == 5)?;
+        for entry in standing(ledger.index, entries)? {
+            match format5::step(&entry.step)? {
+                format5::Step::Unseat if has_no_seat(keeper, &ledger.voters) => break,
+                step => ledger.apply(entry.term, entry.index, step, linker)?,
+            }
+        }
+        ledger.content.facts.settle();
+        Some(ledger)
+    })
+}
+
+impl From<Log> for Log<format5::Ledger> {
+    fn from(Log { ledger, promised, mark, unreadable }: Log) -> Self {
+        Log { ledger: ledger.into(), promised, mark, unreadable }
+    }
+}
+
+/// `replay` is given the format, the last whole ledger, and the entries since.
+fn replayed<Ledger>(
+    records: &[Vec<u8>],
+    replay: impl FnOnce(u32, &[u8], Vec<Entry>) -> Option<Ledger>,
+) -> Option<Log<Ledger>> {
     let format = format_of(records.first()?)?;
     let (_, key) = KEYS.into_iter().find(|&(known, _)| known == format)?;
     let sound = records.iter().map_while(|bytes| checked(key, bytes));
@@ -72,18 +107,13 @@ pub fn read(records: &[Vec<u8>], keeper: &str, declarations: Declarations) -> Op
     let begins = sound.iter().rposition(|record| record.ledger.is_some())?;
     let mut sound = sound.into_iter().skip(begins).peekable();
     let first = sound.peek_mut()?.ledger.take()?;
-    let entries = sound.flat_map(|record| record.entries);
-    let ledger = match format {
-        2 => replay3(format2::ledger(&first)?, entries, format2::step, keeper)?.upgrade(declarations)?,
-        3 => replay3(format3::ledger(&first)?, entries, format3::step, keeper)?.upgrade(declarations)?,
-        _ => replay4(whole(&first)?, entries, keeper, declarations)?,
-    };
+    let ledger = replay(format, &first, sound.flat_map(|record| record.entries).collect())?;
     Some(Log { ledger, promised, mark, unreadable })
 }
 
 fn replay3(
     mut ledger: format3::Ledger,
-    entries: impl Iterator<Item = Entry>,
+    entries: Vec<Entry>,
     decode: fn(&[u8]) -> Option<format3::Step>,
     keeper: &str,
 ) -> Option<format3::Ledger> {
@@ -98,7 +128,7 @@ fn replay3(
 
 fn replay4(
     mut ledger: format4::Ledger,
-    entries: impl Iterator<Item = Entry>,
+    entries: Vec<Entry>,
     keeper: &str,
     declarations: Declarations,
 ) -> Option<format4::Ledger> {
@@ -113,7 +143,7 @@ fn replay4(
 }
 
 /// An entry takes the place of any with its index or a later one. `None` if there is a gap.
-fn standing(applied: u64, written: impl Iterator<Item = Entry>) -> Option<Vec<Entry>> {
+fn standing(applied: u64, written: Vec<Entry>) -> Option<Vec<Entry>> {
     let mut entries = Vec::new();
     for entry in written {
         let place = usize::try_from(entry.index.checked_sub(applied.checked_add(1)?)?).ok()?;

@@ -4,15 +4,15 @@
 
 pub(crate) mod assignment;
 
-use poletop_earlier::format4 as old;
+use poletop_earlier::{format4 as old, format5};
 use poletop_number::Number;
 
 use crate::directive::Subject;
-use crate::kept::{SavedState, Stamp};
+use crate::kept::SavedState;
 use crate::overrides::{Allowed, Cover, Override, Piece, Reach};
 use crate::permit::{Later, SentCommand};
 use crate::write::{Delivery, Sending};
-use crate::{DeviceName, KeyGeneration, KeyId, NodeId, OperatorRevocation, Revision, SignedRevocation};
+use crate::{DeviceName, KeyGeneration, KeyId, NodeId, OperatorRevocation, SignedRevocation};
 
 pub fn revocation(old::Revocation { name, request, signature, below }: old::Revocation) -> SignedRevocation {
     SignedRevocation { name, request, signature, below: below.map(KeyGeneration) }
@@ -33,7 +33,7 @@ pub fn subject(old: old::Subject) -> Subject {
 pub fn terms(
     old::Override { name, owner, reason, output, at_least, at_most, until_unix_s }: old::Override,
 ) -> Option<Override> {
-    let [at_least, at_most] = [at_least, at_most].map(|bound| bound.map_or(Some(None), |it| number(it).map(Some)));
+    let [at_least, at_most] = [at_least, at_most].map(optional);
     Some(Override {
         name,
         owner,
@@ -55,18 +55,13 @@ pub fn piece(old: old::Piece) -> Option<Piece> {
     Some(Piece { of: terms(old.of)?.into(), reach })
 }
 
-/// `permit` is the number by which that release dated it. No deploy up to this revision has dropped its state since it was made.
-pub fn state(old: old::State, permit: u64, revision: Revision) -> Option<SavedState> {
+pub fn state(old: format5::State) -> Option<SavedState> {
     let columns = all(old.columns, |(name, value)| Some((name.into(), number(value)?)))?;
-    Some(SavedState {
-        device: device(old.device),
-        name: old.name.into(),
-        columns,
-        stamp: Stamp::of_an_earlier_release(permit, revision),
-    })
+    Some(SavedState { device: device(old.device), name: old.name.into(), columns, stamp: old.stamp.into() })
 }
 
-pub fn command(old: old::Command) -> Option<SentCommand> {
+pub fn command(old: impl Into<format5::Command>) -> Option<SentCommand> {
+    let old: format5::Command = old.into();
     let in_force = match old.in_force {
         Some(old::InForce { value, delivery, place, sender }) => {
             let delivery = match delivery {
@@ -80,8 +75,8 @@ pub fn command(old: old::Command) -> Option<SentCommand> {
         None => None,
     };
     Some(SentCommand {
-        number: None,
-        is_interrupted: false,
+        number: optional(old.number)?,
+        is_interrupted: old.is_interrupted,
         device: device(old.device),
         output: old.output.into(),
         stamp: old.stamp,
@@ -104,6 +99,10 @@ pub fn node(id: old::NodeId) -> NodeId {
 
 pub fn number(millionths: old::Millionths) -> Option<Number> {
     Number::from_millionths(millionths.into()).ok()
+}
+
+fn optional(millionths: Option<old::Millionths>) -> Option<Option<Number>> {
+    millionths.map_or(Some(None), |it| number(it).map(Some))
 }
 
 /// Every item upgraded, or `None` if any cannot be.

@@ -89,6 +89,10 @@ impl SavedState {
 pub struct Declaration(NodeId);
 
 impl Declaration {
+    pub fn as_stored(hash: poletop_earlier::format5::Declaration) -> Declaration {
+        Declaration(crate::earlier::node(hash))
+    }
+
     pub fn of<'a>(table: &str, name: &str, columns: impl Iterator<Item = &'a str>) -> Declaration {
         let mut columns = Vec::from_iter(columns);
         columns.sort_unstable();

@@ -4,6 +4,7 @@
 //! row has replaced. A device has one writer, and each permit has a higher number than the last. So all the changes under one
 //! [`Series`] of permits have one author, and a stamp usually has one entry.
 
+use poletop_earlier::format5 as old;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -53,16 +54,22 @@ pub struct Stamp {
     moved: Revision,
 }
 
+impl From<old::Stamp> for Stamp {
+    fn from(old::Stamp { changes, revision, moved }: old::Stamp) -> Stamp {
+        let author = |old| match old {
+            old::Author::Permits(series) => Author::Permits(Series(u32::from_le_bytes(series))),
+            old::Author::Start(start) => Author::Start(u32::from_le_bytes(start)),
+            old::Author::EarlierRelease => Author::EarlierRelease,
+        };
+        let changes = changes.into_iter().map(|(old, at)| Change { author: author(old), at }).collect();
+        Stamp { changes, revision: Revision(revision), moved: Revision(moved) }
+    }
+}
+
 impl Stamp {
     /// That of a row which is at its starts because nothing has set it. Any row that has been set replaces it.
     pub fn unset(revision: Revision) -> Stamp {
         Stamp { revision, ..Stamp::default() }
-    }
-
-    /// `number` is that of the permit by which the release dated the row.
-    pub fn of_an_earlier_release(number: u64, revision: Revision) -> Stamp {
-        let changes = [Change { author: Author::EarlierRelease, at: (number, 0) }].into();
-        Stamp { changes, ..Stamp::unset(revision) }
     }
 
     pub fn revision(&self) -> Revision {

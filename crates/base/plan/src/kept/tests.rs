@@ -27,7 +27,8 @@ fn a_stamp_stays_short_and_beats_every_disk_from_a_thousand_earlier_starts() {
 
 #[test]
 fn rows_of_an_earlier_release_go_by_their_numbers_and_come_between_unset_rows_and_all_later_changes() {
-    let [low, high] = [5, 900].map(|number| Stamp::of_an_earlier_release(number, Revision(1)));
+    let row = poletop_earlier::format4::State { device: Default::default(), name: String::new(), columns: Vec::new() };
+    let [low, high] = [5, 900].map(|number| Stamp::from(row.clone().stamped(number, 1).stamp));
     for later in [None, Some(1)].map(|permit| changed(Stamp::default(), 0, permit)) {
         let rising = [&Stamp::unset(Revision(1)), &low, &high, &later];
         for (at, near) in rising.iter().enumerate() {

@@ -124,7 +124,7 @@ impl Overrides {
         }
     }
 
-    pub(super) fn list_by_name(&mut self, subject: Subject) {
+    fn list_by_name(&mut self, subject: Subject) {
         self.lifted_by_name.retain(|&other| other != subject);
         self.lifted_by_name.push(subject);
         self.lifted_by_name.drain(..self.lifted_by_name.len().saturating_sub(MOST_LIFTED_BY_NAME));

@@ -1,14 +1,14 @@
 //! Makes today's ledger from that of the last earlier format. Mend it when a type of the ledger changes.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_earlier::keeper::format4 as old;
-use poletop_plan::directive::Subject;
+use poletop_earlier::keeper::format5 as old;
 use poletop_plan::earlier::{
     all, command, device, node, number, operator_revocation, piece, revocation, state, subject, terms,
 };
-use poletop_plan::kept::{Declaration, Drops, Series};
+use poletop_plan::kept::{Declaration, Series};
+use poletop_plan::manifest::{Coverage, Era, Position};
+use poletop_plan::overrides::Stop;
 use poletop_plan::{Contact, ProgramName, Revision};
 
 use super::catalogue::{Catalogue, Shadow};
@@ -19,15 +19,14 @@ use super::{
 };
 use crate::ProgramText;
 
-/// `None` if it has a number that no build could have written.
+/// `None` if it has a number or a name that no build could have written.
 pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
     let incarnation = |bytes| Incarnation(u64::from_le_bytes(bytes));
     let seat = |(keeper, holder)| Seat { keeper: contact(keeper), holder: incarnation(holder) };
     let seats = |old: Vec<old::Seat>| old.into_iter().map(seat).collect();
     let refusal = |old::Refusal { id, statement_hash, reason }| Refusal { id, statement_hash, reason };
     let of_an_operator = |(revision, old)| (Revision(revision), operator_revocation(old));
-    let dropped_states = drops(&old.custody).map(|(declaration, _, revision)| (declaration, revision)).collect();
-    let planned = Revision(old.content.planned);
+    let old::Numbering { number, grown, reissued } = old.numbering;
     let mut ledger = Ledger {
         roster: Default::default(),
         tip: Tip { era: old.era, term: old.term, index: old.index },
@@ -36,115 +35,98 @@ pub fn upgrade(old: old::Ledger) -> Option<Ledger> {
         revision: Revision(old.revision),
         confirmed: Revision(old.confirmed),
         loss: old.loss.map(|(kept, seen)| Loss { kept: Revision(kept), seen: Revision(seen) }),
-        content: Arc::new(content(old.content, dropped_states)?),
+        content: Arc::new(content(old.content)?),
         warned: old.warned,
         history: Vec::new(),
         certificates: Vec::new(),
         saved: old.saved,
         refusals: old.refusals.into_iter().map(refusal).collect(),
-        custody: Arc::new(custody(old.custody, planned)?),
+        custody: Arc::new(custody(old.custody)?),
         operator_revocations: old.operator_revocations.into_iter().map(of_an_operator).collect(),
         permit_offset: old.permit_offset,
         restored_in: old.restored_in,
         overrides: Arc::new(overrides(old.overrides)?),
         schedules: Arc::new(old.schedules.into()),
-        // Gateways have slices that came with no manifests, and only a numbered one travels alone.
-        numbering: Numbering { number: 1, ..Numbering::default() },
+        numbering: Numbering { number, grown, reissued },
         instalments: Vec::new(),
     };
     old.history.into_iter().for_each(|old| ledger.record(record(old)));
-    list_the_latest_lifts(&mut ledger);
     Some(ledger)
-}
-
-/// A gateway that was off during a lift may yet come back with the override, which has no position.
-fn list_the_latest_lifts(ledger: &mut Ledger) {
-    let lines = ledger.history.iter().map(|line| &line.record);
-    let asked = Vec::from_iter(lines.map(|line| Subject::of(&line.operator, &line.statement)));
-    let overrides = Arc::make_mut(&mut ledger.overrides);
-    let (known, lifted) = (BTreeSet::from_iter(&asked), overrides.lifted.clone());
-    let unrecorded = lifted.iter().filter(|it| !known.contains(it));
-    unrecorded.chain(asked.iter().filter(|it| lifted.contains(it))).for_each(|&it| overrides.list_by_name(it));
 }
 
 fn record(old::Record { revision, previous, unix_s, operator, what, statement, signature }: old::Record) -> Record {
     Record { revision, previous, unix_s, operator, what, statement, signature }
 }
 
-fn content(old: old::Content, dropped_states: Drops) -> Option<Content> {
-    let program = |(name, text)| Arc::new(ProgramText { name, text });
-    let (mut programs, mut deploys) = (Catalogue::default(), Vec::<Deploy>::new());
-    for old::Deploy { revision, program: text, model, is_patch } in old.deploys {
-        let (revision, text) = (Revision(revision), program(text));
-        let is_of_the_grid = is_patch || deploys.last().is_none_or(|last| last.model != model);
-        if !is_of_the_grid || programs.text_of(&ProgramName::MAIN) != Some(&text) {
-            programs.deploy(revision, [(ProgramName::MAIN, Some(text))].into());
-        }
-        deploys.push(Deploy { revision, model, is_of_the_grid, is_patch });
-    }
-    let shadow = |(revision, text)| (ProgramName::MAIN, Shadow { revision: Revision(revision), text: program(text) });
-    programs.shadows.extend(old.shadow.map(shadow));
+fn content(old: old::Content) -> Option<Content> {
+    let deploy = |old::Deploy { revision, model, is_of_the_grid, is_patch }| Deploy {
+        revision: Revision(revision),
+        model,
+        is_of_the_grid,
+        is_patch,
+    };
     let model = |(hash, old): (_, old::Model)| (hash, Arc::new(GridModel::with_hash(hash, old.files)));
     let fact = |old::Fact { revision, relation, key, row, ends, operator }| {
         Arc::new(Fact { revision: Revision(revision), relation, key, row, ends, operator })
     };
+    let dropped_state = |(hash, revision)| (Declaration::as_stored(hash), Revision(revision));
     Some(Content {
-        deploys,
-        programs,
+        deploys: old.deploys.into_iter().map(deploy).collect(),
+        programs: programs(old.programs)?,
         models: old.models.into_iter().map(model).collect(),
         patched: old.patched.into(),
         facts: old.facts.all.into_iter().map(fact).collect(),
         dropped: all(old.dropped, |(name, output)| Some((name, Arc::new(dropped(output)?))))?,
-        dropped_states,
+        dropped_states: old.dropped_states.into_iter().map(dropped_state).collect(),
         keepers: old.keepers.into_iter().map(contact).collect(),
         revoked: old.revoked.into_iter().map(revocation).collect(),
         revoked_operators: old.revoked_operators,
         planned: Revision(old.planned),
-        switched: Revision(0),
-        // So that every slice gets a new revision, and replaces the assignments of the earlier release, whose rules cannot be run.
-        lineage: Arc::default(),
+        switched: Revision(old.switched),
+        lineage: Arc::new(old.lineage.into_iter().map(|(hash, since)| (hash, Revision(since))).collect()),
     })
 }
 
-fn dropped(old::DroppedOutput { name, table, columns, since, devices }: old::DroppedOutput) -> Option<DroppedOutput> {
-    let devices = all(devices, |(id, home, failsafe)| {
-        Some(LeftDevice {
-            id: id.into(),
-            site: node(home).home_site(),
-            failsafe: number(failsafe)?,
-            since: Revision(since),
-        })
+fn programs(old: old::Catalogue) -> Option<Catalogue> {
+    let name = |old: &str| if old.is_empty() { Some(ProgramName::MAIN) } else { old.parse::<ProgramName>().ok() };
+    let program = |(name, text): old::Program| Arc::new(ProgramText { name, text });
+    let mut programs = Catalogue::default();
+    for (its, editions) in old.editions {
+        for (revision, text) in editions {
+            programs.deploy(Revision(revision), [(name(&its)?, text.map(program))].into());
+        }
+    }
+    for (its, (revision, text)) in old.shadows {
+        programs.shadows.insert(name(&its)?, Shadow { revision: Revision(revision), text: program(text) });
+    }
+    Some(programs)
+}
+
+fn dropped(
+    old::DroppedOutput { name, table, columns, since, stop, devices }: old::DroppedOutput,
+) -> Option<DroppedOutput> {
+    let devices = all(devices, |old::LeftDevice { id, site, failsafe, since }| {
+        let (site, failsafe) = (node(site).home_site(), number(failsafe)?);
+        Some(LeftDevice { id: id.into(), site, failsafe, since: Revision(since) })
     })?;
-    Some(DroppedOutput { name, table, columns, since: Revision(since), stop: Default::default(), devices })
+    let stop = match stop {
+        old::Stop::Failsafe => Stop::Failsafe,
+        old::Stop::At(value) => Stop::At(number(value)?),
+        old::Stop::Never => Stop::Never,
+    };
+    Some(DroppedOutput { name, table, columns, since: Revision(since), stop, devices })
 }
 
-/// Each with the permit's number and the revision of its deploy. It was stored as a row of a device with no id, named `name(columns)`.
-fn drops(old: &old::Custody) -> impl Iterator<Item = (Declaration, u64, Revision)> {
-    let rows = old.states.iter().filter(|((_, id), _)| id.is_empty()).flat_map(|(_, rows)| rows);
-    rows.filter_map(|(number, row)| {
-        let (name, columns) = row.name.strip_suffix(')')?.split_once('(')?;
-        let revision = Revision(row.columns.last()?.1.try_into().ok()?);
-        Some((Declaration::of(&row.device.0, name, columns.split(',')), *number, revision))
-    })
-}
-
-fn custody(mut old: old::Custody, planned: Revision) -> Option<Custody> {
-    let hold = |(name, (gateway, since)): (_, (String, _))| {
-        (device(name), Hold { gateway: gateway.into(), since, revision: Revision(0) })
+fn custody(old: old::Custody) -> Option<Custody> {
+    let hold = |(name, old::Hold { gateway, since, revision })| {
+        (device(name), Hold { gateway: gateway.into(), since, revision: Revision(revision) })
     };
-    let dropped_at = BTreeMap::from_iter(drops(&old).map(|(declaration, number, _)| (declaration, number)));
-    let copies = |(name, rows)| {
-        let mut rows: Vec<_> = all(rows, |(number, row)| state(row, number, planned))?;
-        rows.retain(|row| dropped_at.get(&row.declaration()).is_none_or(|&it| it <= row.stamp.permit_number()));
-        Some((device(name), rows))
-    };
-    old.states.retain(|(_, id), _| !id.is_empty());
     Some(Custody {
         roll_call: old.roll_call.into(),
         writers: old.writers.into_iter().map(node).collect(),
         holds: old.holds.into_iter().map(hold).collect(),
-        states: all(old.states, copies)?,
-        series: Series::default(),
+        states: all(old.states, |(name, rows)| Some((device(name), all::<_, _, Vec<_>>(rows, state)?)))?,
+        series: Series(u32::from_le_bytes(old.series)),
         unclaimed: old.unclaimed.into_iter().map(device).collect(),
         commands: all(old.commands, |(name, (speaker, sent))| {
             Some((device(name), (node(speaker), all(sent, command)?)))
@@ -153,22 +135,26 @@ fn custody(mut old: old::Custody, planned: Revision) -> Option<Custody> {
 }
 
 fn overrides(old: old::Overrides) -> Option<Overrides> {
-    let saved = |(name, old): (_, old::SavedOverride)| {
+    let position = |old::Position { era, term, index }| Position { era: Era(u64::from_le_bytes(era)), term, index };
+    let saved = |(name, old::SavedOverride { rest: old, saved })| {
         let saved = SavedOverride {
             terms: terms(old.terms)?.into(),
             since_unix_s: old.since_unix_s,
             ends: old.ends,
             pieces: all(old.pieces, |old| piece(old).map(Arc::new))?,
             as_of: Revision(old.as_of),
-            saved: None,
+            saved: saved.map(position),
         };
         Some((subject(name), Arc::new(saved)))
     };
+    let mut coverage = Coverage::default();
+    old.coverage.into_iter().for_each(|last| coverage.add(position(last)));
     Some(Overrides {
         in_force: all(old.in_force, saved)?,
         lifted: old.lifted.into_iter().map(subject).collect(),
+        coverage,
+        lifted_by_name: old.lifted_by_name.into_iter().map(subject).collect(),
         unnumbered: old.unnumbered.into_iter().map(record).collect(),
-        ..Overrides::default()
     })
 }
 

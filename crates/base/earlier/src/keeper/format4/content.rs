@@ -4,8 +4,8 @@ use super::recovery::Recovery;
 use super::*;
 use crate::keeper::format3::Patch;
 
-const DEPLOYS_KEPT: usize = 32;
-const MODELS_KEPT: usize = 3;
+pub(in crate::keeper) const DEPLOYS_KEPT: usize = 32;
+pub(in crate::keeper) const MODELS_KEPT: usize = 3;
 const MARKS_KEPT: usize = 50_000;
 const BYTES_FOR_A_MARK: usize = 4;
 
@@ -98,9 +98,27 @@ impl Edit {
     }
 }
 
+pub(in crate::keeper) fn revoked_names(revoked: &[Revocation]) -> impl Iterator<Item = &str> {
+    revoked.iter().filter(|it| it.below.is_none()).map(|it| &*it.name)
+}
+
+pub(in crate::keeper) fn sign_again(revoked: &mut [Revocation], mut signatures: BTreeMap<String, Vec<u8>>) {
+    for revocation in revoked {
+        if let Some(signature) = signatures.remove(&revocation.statement()) {
+            revocation.signature = signature;
+        }
+    }
+}
+
+pub(in crate::keeper) fn mark_patched(patched: &mut Vec<u64>, new: &Model, rows: Vec<u64>) {
+    let most = MARKS_KEPT + new.files.values().map(String::len).sum::<usize>() / BYTES_FOR_A_MARK;
+    patched.drain(..patched.len().saturating_sub(most));
+    patched.extend(rows);
+}
+
 impl Content {
     pub(super) fn revoked_names(&self) -> impl Iterator<Item = &str> {
-        self.revoked.iter().filter(|it| it.below.is_none()).map(|it| &*it.name)
+        revoked_names(&self.revoked)
     }
 
     pub(super) fn edit(&mut self, edit: Edit, revision: Revision) {
@@ -153,12 +171,8 @@ impl Content {
                 self.lineage.clear();
             }
             Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
-            Edit::SignAgain(mut signatures) => {
-                for revocation in &mut self.revoked {
-                    if let Some(signature) = signatures.remove(&revocation.statement()) {
-                        revocation.signature = signature;
-                    }
-                }
+            Edit::SignAgain(signatures) => {
+                sign_again(&mut self.revoked, signatures);
                 self.lineage.clear();
             }
             Edit::Replan | Edit::Release(_) | Edit::Settle { .. } => {}
@@ -168,14 +182,12 @@ impl Content {
     fn patch(&mut self, patch: &Patch, rows: Vec<u64>, revision: Revision) {
         let Some(Deploy { program, model: base, .. }) = self.deploys.last().cloned() else { return };
         let Some(new) = self.models.get(&base).and_then(|old| old.patched(patch)) else { return };
-        let most = MARKS_KEPT + new.files.values().map(String::len).sum::<usize>() / BYTES_FOR_A_MARK;
+        mark_patched(&mut self.patched, &new, rows);
         let model = new.hash;
         self.deploys.iter_mut().filter(|deploy| deploy.model == base).for_each(|deploy| deploy.model = model);
         self.deploys.pop_if(|last| last.is_patch);
         self.models.insert(model, new);
         self.add(Deploy { revision, program, model, is_patch: true });
-        self.patched.drain(..self.patched.len().saturating_sub(most));
-        self.patched.extend(rows);
     }
 
     fn add(&mut self, deploy: Deploy) {

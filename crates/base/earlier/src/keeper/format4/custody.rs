@@ -3,8 +3,8 @@
 use super::*;
 use crate::node_id;
 
-const MOST_COMMANDS: usize = 256;
-const BEFORE_A_REMOVAL: NodeId = [0; 8];
+pub(in crate::keeper) const MOST_COMMANDS: usize = 256;
+pub(in crate::keeper) const BEFORE_A_REMOVAL: NodeId = [0; 8];
 
 #[derive(Debug, Default, PartialEq, Deserialize)]
 pub struct Custody {
@@ -134,7 +134,7 @@ impl Custody {
 }
 
 /// As an operator names it.
-pub(super) fn named((table, id): &Device) -> String {
+pub(in crate::keeper) fn named((table, id): &Device) -> String {
     format!("{table}/{id}")
 }
 

@@ -52,20 +52,27 @@ impl Facts {
         Facts { all, edits: Vec::new() }
     }
 
-    pub(super) fn put(&mut self, rows: Vec<Fact>) {
+    pub(in crate::keeper) fn put(&mut self, rows: Vec<Fact>) {
         self.edits.extend(rows.into_iter().map(FactEdit::Put));
     }
 
-    pub(super) fn delete(&mut self, delete: Fact, all: bool) {
+    pub(in crate::keeper) fn delete(&mut self, delete: Fact, all: bool) {
         self.edits.push(FactEdit::Delete { delete, all });
     }
 
-    pub(super) fn lift(&mut self, relation: String, key: Row, revision: Revision) {
+    pub(in crate::keeper) fn lift(&mut self, relation: String, key: Row, revision: Revision) {
         self.edits.push(FactEdit::Lift { relation, key, revision });
     }
 
-    pub(super) fn end(&mut self, puts: Vec<Revision>) {
+    pub(in crate::keeper) fn end(&mut self, puts: Vec<Revision>) {
         self.edits.push(FactEdit::End(puts));
+    }
+
+    /// Whether any of these puts gave a timed row to one of those facts.
+    pub(in crate::keeper) fn ends_any(&self, puts: &[Revision], facts: &BTreeSet<String>) -> bool {
+        let new = self.edits.iter().filter_map(|edit| if let FactEdit::Put(fact) = edit { Some(fact) } else { None });
+        let is_ended = |it: &Fact| it.ends.is_some() && puts.contains(&it.revision) && facts.contains(&it.relation);
+        !facts.is_empty() && self.all.iter().chain(new).any(is_ended)
     }
 
     /// Makes the edits.

@@ -4,6 +4,7 @@ mod content;
 mod custody;
 mod facts;
 mod from_format3;
+mod history;
 mod recovery;
 mod replay;
 mod roll_call;
@@ -15,10 +16,14 @@ use std::time::Duration;
 
 use content::Edit;
 pub use content::{Content, Deploy};
+pub(super) use content::{DEPLOYS_KEPT, MODELS_KEPT, mark_patched, revoked_names, sign_again};
 pub use custody::Custody;
 use custody::HoldersWord;
+pub(super) use custody::{BEFORE_A_REMOVAL, MOST_COMMANDS, named};
 pub use facts::{Fact, Facts};
-use roll_call::RollCallNews;
+pub(super) use history::Recalled;
+pub(super) use recovery::RecoveryOf;
+pub(super) use roll_call::RollCallNews;
 pub use roll_call::{Account, Missing, RollCall, Stage};
 pub use schedules::{Schedule, Schedules};
 use serde::{Deserialize, Deserializer};
@@ -29,8 +34,11 @@ pub use crate::format4::*;
 pub const KEY: &str = "poletop keeper disk 4";
 const LEAP: u64 = 1_000_000;
 
+pub type Ledger = LedgerOf<Content, Custody, Overrides, ()>;
+
+/// Format 5 has other types for these parts.
 #[derive(Debug, Default, PartialEq, Deserialize)]
-pub struct Ledger {
+pub struct LedgerOf<Content, Custody, Overrides, Numbering> {
     pub era: u64,
     pub term: u64,
     pub index: u64,
@@ -49,24 +57,25 @@ pub struct Ledger {
     pub saved: BTreeMap<String, usize>,
     pub refusals: VecDeque<Refusal>,
     pub custody: Custody,
-    _roster: Skipped<Roster>,
+    pub(super) _roster: Skipped<Roster>,
     pub operator_revocations: Vec<(Revision, OperatorRevocation)>,
     pub permit_offset: u64,
     /// The era in which a backup was last restored.
     pub restored_in: Option<u64>,
     pub overrides: Overrides,
     pub schedules: Schedules,
+    pub numbering: Numbering,
     /// Of a save of a schedule that was not complete, and so had not been acknowledged.
-    instalments: Vec<Vec<u8>>,
+    pub(super) instalments: Vec<Vec<u8>>,
 }
 
 /// Each site's gateways. The next compile works that out again.
 type Roster = (Revision, Vec<(NodeId, Revision, Vec<NodeId>)>);
-type RosterChange = (Vec<(NodeId, Revision, Option<Vec<NodeId>>)>, Vec<NodeId>);
+pub(super) type RosterChange = (Vec<(NodeId, Revision, Option<Vec<NodeId>>)>, Vec<NodeId>);
 
 /// It is read and dropped.
 #[derive(Clone, Debug, Default, PartialEq)]
-struct Skipped<T>(std::marker::PhantomData<T>);
+pub(super) struct Skipped<T>(std::marker::PhantomData<T>);
 
 #[derive(Debug, Default, PartialEq, Deserialize)]
 pub struct Overrides {

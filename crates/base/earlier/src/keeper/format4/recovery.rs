@@ -3,26 +3,66 @@
 use super::*;
 use crate::keeper::Declarations;
 
+pub(super) type Recovery = RecoveryOf<Content, Edit, Custody, Overrides>;
+type Past = PastOf<Custody>;
+
 #[derive(Deserialize)]
-pub(super) struct Recovery {
-    revision: Revision,
+pub(in crate::keeper) struct RecoveryOf<Content, Edit, Custody, Overrides> {
+    pub revision: Revision,
     permit_number: u64,
     pub backup_of: Revision,
-    known_to: u64,
+    pub known_to: u64,
     pub base: Content,
     pub deploy: Edit,
-    gateways: Vec<NodeId>,
-    past: Option<Past>,
+    pub gateways: Vec<NodeId>,
+    pub past: Option<PastOf<Custody>>,
     operator_revocations: Vec<(Revision, OperatorRevocation)>,
-    overrides: Overrides,
+    pub overrides: Overrides,
     schedules: Schedules,
 }
 
 #[derive(Deserialize)]
-struct Past {
-    records: Vec<Record>,
-    custody: Custody,
-    is_ahead: bool,
+pub(in crate::keeper) struct PastOf<Custody> {
+    pub records: Vec<Record>,
+    pub custody: Custody,
+    pub is_ahead: bool,
+}
+
+impl<Content, Custody, Overrides, Numbering> LedgerOf<Content, Custody, Overrides, Numbering> {
+    /// With `adds_unknown`, the schedules gain the backup's saves that the keepers had never had.
+    pub(in crate::keeper) fn begin_to_recover<Edit>(
+        &mut self,
+        recovery: &RecoveryOf<Content, Edit, Custody, Overrides>,
+        adds_unknown: bool,
+    ) {
+        self.raise_permits_to(recovery.permit_number);
+        self.restored_in = Some(self.era);
+        let is_unknown = |it: &&Record| adds_unknown && it.request_id().is_some_and(|id| !self.saved.contains_key(&id));
+        let unknown = recovery.past.iter().flat_map(|past| &past.records).filter(is_unknown).map(|it| it.revision);
+        self.schedules = self.schedules.with_those_of(&recovery.schedules, &unknown.collect());
+        self.add_operator_revocations(&recovery.operator_revocations);
+    }
+
+    pub(in crate::keeper) fn add_operator_revocations(&mut self, more: &[(Revision, OperatorRevocation)]) {
+        for new in more {
+            if self.operator_revocations.iter().all(|(_, it)| it.name != new.1.name) {
+                self.operator_revocations.push(new.clone());
+            }
+        }
+    }
+
+    pub(in crate::keeper) fn take_history(&mut self, joined: &[Record], before: Revision) {
+        let parted_at = joined.first().map_or(0, |first| first.previous);
+        let (mut older, own): (Vec<_>, Vec<_>) = self.history.drain(..).partition(|it| it.revision <= parted_at);
+        let theirs = BTreeSet::from_iter(joined.iter().map(identity));
+        older.retain(|it| !theirs.contains(&identity(it)));
+        let later = following(joined, own).into_iter().filter(|it| it.revision < before);
+        self.saved.clear();
+        for record in older.into_iter().chain(joined.iter().cloned()).chain(later) {
+            self.revision = self.revision.max(record.revision);
+            self.record(record);
+        }
+    }
 }
 
 impl Ledger {
@@ -34,15 +74,9 @@ impl Ledger {
         is_of_a79917ef: bool,
         declarations: Declarations,
     ) {
-        self.raise_permits_to(recovery.permit_number);
-        self.restored_in = Some(self.era);
+        self.begin_to_recover(recovery, !is_of_a79917ef);
         recovery.overrides.lifted.iter().for_each(|&subject| self.overrides.lift(subject));
         recovery.overrides.in_force.iter().for_each(|(&subject, saved)| self.overrides.add(subject, saved));
-        let is_unknown =
-            |it: &&Record| !is_of_a79917ef && it.request_id().is_some_and(|id| !self.saved.contains_key(&id));
-        let unknown = recovery.past.iter().flat_map(|past| &past.records).filter(is_unknown).map(|it| it.revision);
-        self.schedules = self.schedules.with_those_of(&recovery.schedules, &unknown.collect());
-        self.add_operator_revocations(&recovery.operator_revocations);
         if let Some(past) = &recovery.past {
             match is_of_a79917ef {
                 true => self.take_the_past_as_a79917ef_did(past),
@@ -64,26 +98,9 @@ impl Ledger {
         }
     }
 
-    pub(in crate::keeper) fn add_operator_revocations(&mut self, more: &[(Revision, OperatorRevocation)]) {
-        for new in more {
-            if self.operator_revocations.iter().all(|(_, it)| it.name != new.1.name) {
-                self.operator_revocations.push(new.clone());
-            }
-        }
-    }
-
     fn take_the_past(&mut self, past: &Past, before: Revision, declarations: Declarations) {
         let moved = self.rows_moved_since(past, declarations).unwrap_or_default();
-        let parted_at = past.records.first().map_or(0, |first| first.previous);
-        let (mut older, own): (Vec<_>, Vec<_>) = self.history.drain(..).partition(|it| it.revision <= parted_at);
-        let theirs = BTreeSet::from_iter(past.records.iter().map(identity));
-        older.retain(|it| !theirs.contains(&identity(it)));
-        let later = following(&past.records, own).into_iter().filter(|it| it.revision < before);
-        self.saved.clear();
-        for record in older.into_iter().chain(past.records.iter().cloned()).chain(later) {
-            self.revision = self.revision.max(record.revision);
-            self.record(record);
-        }
+        self.take_history(&past.records, before);
         if past.is_ahead {
             self.custody.holds.clear();
         }

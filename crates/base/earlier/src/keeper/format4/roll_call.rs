@@ -40,7 +40,7 @@ pub struct Account {
 
 #[derive(Deserialize)]
 pub(in crate::keeper) struct RollCallNews {
-    pub(super) accounts: Vec<Account>,
+    pub(in crate::keeper) accounts: Vec<Account>,
     added: Vec<Device>,
     is_over: bool,
 }
@@ -52,14 +52,14 @@ impl RollCall {
         self.carry_on(&earlier);
     }
 
-    pub(super) fn carry_on(&mut self, earlier: &RollCall) {
+    pub(in crate::keeper) fn carry_on(&mut self, earlier: &RollCall) {
         if earlier.stage == Stage::Calling || !earlier.missing.is_empty() {
             self.known_to = self.known_to.min(earlier.known_to);
             self.missing.extend(earlier.missing.clone().into_iter().filter(|(_, why)| *why == Missing::Taken));
         }
     }
 
-    pub(super) fn release(&mut self, names: &[String]) {
+    pub(in crate::keeper) fn release(&mut self, names: &[String]) {
         let freed = self.missing.extract_if(.., |device, _| names.contains(&custody::named(device)));
         self.accounted_for.extend(freed.map(|(device, _)| device));
         if self.stage == Stage::Calling {
@@ -67,23 +67,43 @@ impl RollCall {
         }
     }
 
-    fn withholds(&self, device: &Device) -> bool {
+    pub(in crate::keeper) fn withholds(&self, device: &Device) -> bool {
         match self.stage {
             Stage::Calling => !self.accounted_for.contains(device),
             Stage::Over => self.missing.contains_key(device),
         }
     }
 
-    fn account_for(&mut self, device: Device) {
+    pub(in crate::keeper) fn account_for(&mut self, device: Device) {
         self.missing.remove(&device);
         self.accounted_for.insert(device);
     }
 
-    fn miss(&mut self, devices: Vec<Device>, why: Missing) {
+    pub(in crate::keeper) fn miss(&mut self, devices: Vec<Device>, why: Missing) {
         for device in devices {
             if self.withholds(&device) {
                 self.missing.entry(device).or_insert(why);
             }
+        }
+    }
+
+    /// `weigh` is given each account in its turn.
+    pub(in crate::keeper) fn hear(&mut self, news: RollCallNews, mut weigh: impl FnMut(&mut RollCall, Account)) {
+        for account in news.accounts {
+            let (id, claims) = (node_id(&account.gateway), account.expected.len() + account.unexpected.len());
+            self.answered.insert(id);
+            if account.is_from_disk && claims > 0 && self.stage == Stage::Calling {
+                self.deferred.insert(id, account);
+            } else {
+                weigh(self, account);
+            }
+        }
+        self.miss(news.added, Missing::Unknown);
+        if news.is_over {
+            let mut deferred = Vec::from_iter(std::mem::take(&mut self.deferred));
+            deferred.sort_by_key(|(id, account)| (std::cmp::Reverse(account.number), u64::from_le_bytes(*id)));
+            deferred.into_iter().for_each(|(_, account)| weigh(self, account));
+            self.end();
         }
     }
 
@@ -99,25 +119,11 @@ impl RollCall {
 impl Custody {
     /// `number` is that of a permit at this entry.
     pub(super) fn hear_roll_call(&mut self, news: RollCallNews, number: u64) {
-        for account in news.accounts {
-            let (id, claims) = (node_id(&account.gateway), account.expected.len() + account.unexpected.len());
-            self.roll_call.answered.insert(id);
-            if !account.expected.is_empty() {
-                self.writers.insert(id);
-            }
-            if account.is_from_disk && claims > 0 && self.roll_call.stage == Stage::Calling {
-                self.roll_call.deferred.insert(id, account);
-            } else {
-                self.hear_account(account, number);
-            }
-        }
-        self.roll_call.miss(news.added, Missing::Unknown);
-        if news.is_over {
-            let mut deferred = Vec::from_iter(std::mem::take(&mut self.roll_call.deferred));
-            deferred.sort_by_key(|(id, account)| (std::cmp::Reverse(account.number), u64::from_le_bytes(*id)));
-            deferred.into_iter().for_each(|(_, account)| self.hear_account(account, number));
-            self.roll_call.end();
-        }
+        let claimants = news.accounts.iter().filter(|it| !it.expected.is_empty());
+        self.writers.extend(claimants.map(|it| node_id(&it.gateway)));
+        let mut roll_call = std::mem::take(&mut self.roll_call);
+        roll_call.hear(news, |roll_call, account| self.hear_account(roll_call, account, number));
+        self.roll_call = roll_call;
     }
 
     fn note_a_lost_permit(&mut self, device: &Device, gateway: &str, number: u64) {
@@ -131,21 +137,22 @@ impl Custody {
         }
     }
 
-    fn hear_account(&mut self, Account { gateway, number, expected, unexpected, lacking, .. }: Account, since: u64) {
-        let is_news = number > self.roll_call.known_to;
+    fn hear_account(&mut self, roll_call: &mut RollCall, account: Account, since: u64) {
+        let Account { gateway, number, expected, unexpected, lacking, .. } = account;
+        let is_news = number > roll_call.known_to;
         for device in expected {
             self.unclaimed.remove(&device);
             if is_news {
                 self.note_a_lost_permit(&device, &gateway, number.min(since));
             }
-            self.roll_call.account_for(device);
+            roll_call.account_for(device);
         }
         for device in unexpected {
-            if is_news && self.roll_call.withholds(&device) {
+            if is_news && roll_call.withholds(&device) {
                 self.holds.insert(device.clone(), (gateway.clone(), since));
-                self.roll_call.account_for(device);
+                roll_call.account_for(device);
             }
         }
-        self.roll_call.miss(lacking, if is_news { Missing::Taken } else { Missing::Unknown });
+        roll_call.miss(lacking, if is_news { Missing::Taken } else { Missing::Unknown });
     }
 }

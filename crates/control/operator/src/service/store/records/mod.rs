@@ -18,8 +18,9 @@ use crate::service::archive::Archive;
 
 type Records = TableDefinition<'static, u64, &'static [u8]>;
 
-const _: () = assert!(DISK_FORMAT == 5, "name the table for the new format");
-const RECORDS: Records = TableDefinition::new("records 5");
+const _: () = assert!(DISK_FORMAT == 6, "name the table for the new format");
+const RECORDS: Records = TableDefinition::new("records 6");
+const FORMAT5: Records = TableDefinition::new("records 5");
 const FORMAT4: Records = TableDefinition::new("records 4");
 /// Of formats 2 and 3.
 const BEFORE: Records = TableDefinition::new("records");
@@ -48,7 +49,7 @@ enum Found {
 
 impl RecordStore {
     pub fn new(folder: &Path) -> RecordStore {
-        let tables = super::names(&[&RECORDS, &FORMAT4, &BEFORE, &LAST_SEEN, &SET_ASIDE, &TO_TRIM]);
+        let tables = super::names(&[&RECORDS, &FORMAT5, &FORMAT4, &BEFORE, &LAST_SEEN, &SET_ASIDE, &TO_TRIM]);
         RecordStore { file: Store::at(folder.join("keeper.redb"), tables), has_set_aside: false }
     }
 
@@ -137,5 +138,5 @@ fn earlier_logs(database: &Database) -> Result<EarlierLogs, redb::Error> {
     let transaction = database.begin_read()?;
     let records = |table: Records| rows(&transaction, table, |_, record| record.to_vec());
     let last_seen = rows(&transaction, LAST_SEEN, |(), id| id.to_owned())?.pop();
-    Ok(EarlierLogs { format4: records(FORMAT4)?, before: records(BEFORE)?, last_seen })
+    Ok(EarlierLogs { format5: records(FORMAT5)?, format4: records(FORMAT4)?, before: records(BEFORE)?, last_seen })
 }

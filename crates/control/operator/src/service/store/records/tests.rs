@@ -36,7 +36,7 @@ fn replace_table(file: &Path, table: Records, records: &[Vec<u8>]) {
 
 #[test]
 fn a_migration_that_is_cut_off_after_any_write_loses_nothing() {
-    for commit in ["88b231a", "ca7f9eb1", "1dd232bf"] {
+    for commit in ["88b231a", "ca7f9eb1", "1dd232bf", "d9c0dde5"] {
         let folder = data_of(commit, "s1");
         let file = folder.path().join("keeper.redb");
         let (bytes, earlier) = (fs::read(&file).unwrap(), found(&folder));
@@ -61,7 +61,7 @@ fn a_migration_that_is_cut_off_after_any_write_loses_nothing() {
 
 #[test]
 fn a_file_of_an_unknown_format_is_refused_and_left_byte_for_byte() {
-    let later: Records = TableDefinition::new("records 6");
+    let later: Records = TableDefinition::new("records 7");
     for (name, table) in
         [("keeper.redb", later), ("keeper.redb", BEFORE), ("history.redb", later), ("history.redb", BEFORE)]
     {
@@ -88,7 +88,7 @@ fn a_file_of_an_unknown_format_is_refused_and_left_byte_for_byte() {
 fn a_store_of_a_later_release_is_not_written_either() {
     let folder = data_of("ca7f9eb1", "s1");
     let file = folder.path().join("keeper.redb");
-    replace_table(&file, TableDefinition::new("records 6"), &[vec![7]]);
+    replace_table(&file, TableDefinition::new("records 7"), &[vec![7]]);
     let bytes = fs::read(&file).unwrap();
     for replace in [false, true] {
         assert!(RecordStore::new(folder.path()).write(&[1], replace, |alarm| panic!("{alarm}")).is_err());
