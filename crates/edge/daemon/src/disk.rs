@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
-const SLICE_FORMAT: &[u8] = b"poletop slice 7\n";
+const SLICE_FORMAT: &[u8] = b"poletop slice 8\n";
 const RECORD_FORMAT: &[u8] = b"poletop record 1\n";
 const RECORDS: &str = "records";
 const SHELF: &str = "slices/shelf";

@@ -36,4 +36,4 @@ pub use watchdog::Watchdog;
 pub const BUILD: &str = env!("POLETOP_BUILD");
 
 /// Changes whenever nodes of two builds could no longer understand each other. Both kinds of handshake depend on it.
-pub const PROTOCOL: &[u8] = b"poletop/9";
+pub const PROTOCOL: &[u8] = b"poletop/10";
