@@ -6,6 +6,7 @@ from time import sleep, time
 
 from rig.cluster import Cluster
 from rig.equipment import Client
+from rig.grids.capped import trust_clocks
 from rig.modbus import Device, mapped
 from rig.story import earlier_build, main, needs, now, stamp, write
 
@@ -39,6 +40,7 @@ def story(poletop):
     inverters = ["id,bus", *(f"{name},{bus}" for name, (bus, _) in CUTS.items())]
     cluster.init(bus=["id,controller", "a,p1", "b,p1", "c,p2"], inverter=inverters, switch=["id,bus", "w,a"])
     cluster.wire("bus/a", mapped("w", switch.place, "output.close = { address = 0, read_back = false }", "switch"))
+    trust_clocks(cluster, *GATEWAYS)
     cluster.start(*cluster.controllers, *GATEWAYS)
     volts, clients = {"a": {"pu": 1.2}, "b": {"pu": 0.8}, "c": {"pu": 1.0}}, {}
     for bus, reading in volts.items():
@@ -55,7 +57,7 @@ def story(poletop):
     cluster.must("override crew cap --at-most 2 --on inverter/overridden --reason work")
     write("rows.csv", "inverter,from,until,kw", f"scheduled,{stamp(time() - 60)},{stamp(time() + 3600)},3")
     cluster.must("schedule envelope --from rows.csv --yes")
-    cluster.must("stop --reason order --no-wait")
+    cluster.show("stop --reason order")
     needs(lambda: are_in_force(0) and switch.written(0), "every cut, and the command")
     sleep(3)
 
