@@ -12,7 +12,6 @@
 The start finds the same in both. It now withholds the command and raises the alarm, which costs the second run an operator's look.
 
 **Cost.** With no leader, a command that cannot be read back waits a round trip to a host. Replaced equipment at a new address gets its standing command only by `poletop command send`.
-At the first start after an upgrade no host remembers anything, so a command that has changed meanwhile has the alarm too.
 
 **Tests.** The story `a_deploy_while_its_gateway_is_down_repeats_a_command`; `a_start_trusts_a_gap_only_under_the_states_that_gave_the_last_command`, `with_no_leader_a_command_waits_for_a_host_too`,
 `a_command_that_only_a_disk_knew_of_is_not_given_again_when_that_is_restored_from_a_backup`, which was a known issue, and `a_command_from_an_earlier_start_is_withheld_if_its_address_has_changed`, which used to demand the repeat.

@@ -28,7 +28,7 @@ impl Saved {
         }
         // It lacks only the last field.
         if heading == 5 {
-            return Some((whole(&[bytes, &[0]].concat())?, heading));
+            return Some((Saved { is_migrated: true, ..whole(&[bytes, &[0]].concat())? }, heading));
         }
         let (saved, format) = old::read(heading, bytes, beside)?;
         Some((upgrade(saved)?, format))
@@ -61,6 +61,7 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         silent: old.silent.into_iter().collect(),
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
         stopped: Default::default(),
+        is_migrated: true,
     })
 }
 
@@ -105,6 +106,7 @@ mod tests {
         let (saved, format) = Saved::read(5, include_bytes!("../tests/state-of-d9c0dde5"), |_, _| None).unwrap();
         assert!(saved.assignment.unwrap().open(&Credulous).is_some() && saved.manifests.newest().is_some());
         assert!(matches!(&saved.directives[..], [stop] if stop.sealed.directive.is_a_stop()) && format == 5);
+        assert!(saved.is_migrated);
     }
 
     /// It is that of `bus/b` in the stored cluster, whose fail-safes are 1 kW.

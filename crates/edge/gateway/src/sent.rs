@@ -6,7 +6,7 @@
 //!
 //! - The keepers have no record, or one that its last gateway has closed. Nothing else has been sent.
 //! - The disk's record is at least as new as theirs. It has all that was sent, unless a host remembers a newer. If none remembers
-//!   any, the disk may have been put back, so any other command than its last is withheld.
+//!   any, the disk may have been put back, so any other command than its last is withheld. Only an upgrade excuses that.
 //! - Theirs is open, and newer. Later commands may be [lost](Later::Lost), so the one that stands is withheld, even if it is the last that is known.
 //!
 //! A command that is withheld, or unanswered, has an [unknown](Delivery::Unknown) outcome until it ends or an operator settles it.
@@ -350,7 +350,7 @@ impl Gateway {
         let is_starting = witness.unaccounted.is_some() || witness.lacks_a_record;
         if is_starting && devices.outputs.ports().iter().any(|port| port.right == Right::Write) {
             (witness.unaccounted, witness.lacks_a_record) = (None, false);
-            let is_unproved = witness.had_records && !kept.holders.knew_of_a_command();
+            let is_unproved = witness.had_records && !out.disk.saved().is_migrated && !kept.holders.knew_of_a_command();
             for port in devices.outputs.held_ports().filter(|port| is_write_only(&port.device, &port.name)) {
                 port.held.is_unproved = is_unproved;
             }
