@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `halt` (`crates/compile/language/src/halting.rs`) adds `0 < 0` to each `hold` rule. The gateway sees rules that surely give no value, and trusts that gap as it would a real change of voltage.
 
-**Fix.** Open.
+**Fix.** A halted program's `hold` outputs go on as ever. If the fault is behind one, the put is refused.
 
 **Test.** The story `a_halt_and_a_resume_repeat_a_command_to_a_switch`, in `testbed/checks/bugs`.

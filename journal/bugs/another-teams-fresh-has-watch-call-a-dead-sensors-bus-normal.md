@@ -6,6 +6,6 @@
 
 **Cause,** by reading. A gateway keeps a reading for the most patient program. `Inspector::read` (`crates/control/inspect/src/readings.rs`) takes it at any age, and only previews use `read_to_run`.
 
-**Fix.** Open.
+**Fix.** With several programs, a view is worked out only from readings that are young enough for its own program.
 
 **Test.** The story `another_teams_fresh_has_watch_call_a_dead_sensors_bus_normal`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. The keepers' own editions count toward `EDITIONS_KEPT` in `trim` (`crates/control/keeper/src/ledger/catalogue.rs`).
 
-**Fix.** Open.
+**Fix.** A halted text does not count among a program's 32, and a halt is forgotten with its resume once both are older than every deploy that is kept.
 
 **Test.** The story `halts_use_up_a_programs_rollback`, in `testbed/checks/bugs`.

@@ -18,13 +18,15 @@ A limited key's program divided by the number of its untagged inverters. When a 
 **Fix.** If a change of facts is refused with a place in a named program's text, and a program that still runs reads that fact, the job tries it again with the first one halted. If that compiles, the leader saves the halt as a deploy of its own, and judges the request again.
 A halted text is the same text with one comment at its end, so the inspector, the historian and a backup need nothing new. `halting.rs` in the language gives that its meaning:
 
-- A static binding that faults gives no row.
+- A static binding that faults gives no row, unless a fail-safe, a state or a `hold` output rests on it. Then it is still an error.
 - Under a `take`, each fail-safe rule is an ordinary rule too. A missing row can then loosen nothing beyond the fail-safe, and the other rules go on tightening.
-- Other outputs get no value, and states no command.
+- A leased output with no `take` gets no value.
 
 After each change, when no request waits, the leader tries the plain text again. A rollback and `--based-on` pass over both kinds of deploy.
 
-**What is left.** `main` is never halted, since a mistyped fact would then fail the whole grid safe where it is now refused. A fail-safe whose own binding faults is lost, and not kept at its last value. A sum that overflows, or a view that outgrows its limit, still refuses the change.
+**What is left.** `main` is never halted, since a mistyped fact would then fail the whole grid safe where it is now refused. A fault behind a fail-safe, a state or a `hold` output still refuses the change, as do two fail-safes that disagree, a sum that overflows and a view that outgrows its limit. So a limited key that means harm can still have a tag refused. That is loud, and an override or `remove` answers it. To cure it, each claim's last fail-safe would have to be stored.
+
+**What I got wrong.** My first halt ignored every static fault, and turned off every `next` rule and `hold` command. A tester then showed that it [dropped a claim with its tags](the-last-tag-on-a-feeder-halts-its-program-and-starts-the-tagged-inverters.md), [missed a trip](a-limited-keys-fact-halts-another-teams-trip.md) and [repeated a command](a-halt-and-a-resume-repeat-a-command-to-a-switch.md). Each is worse than a refusal, so the halt was narrowed.
 
 **Cost.** The put that halts a program takes four compiles in place of one. While it is halted, each change costs one more, which fails. A slip in a shared fact can now fail a named program's devices safe, with a warning, where it was refused.
 

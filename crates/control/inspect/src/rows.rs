@@ -93,7 +93,10 @@ impl Inspector {
 
         let devices = devices_behind(prepared, id, &key);
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
-        let live = self.read(&picture, prepared.program(), &devices);
+        let live = match relation.kind == Kind::View && picture.world.programs.len() > 1 {
+            true => self.read_to_run(&picture, prepared.program(), &devices),
+            false => self.read(&picture, prepared.program(), &devices),
+        };
         let lacking = lacking(prepared, &devices, &picture, &live);
         let (mut table, mut doubtful) = match kind_to_show(relation) {
             Kind::Input { .. } => (readings_table(program, id, &picture, &devices, &live), doubtful_readings(&lacking)),

@@ -167,7 +167,13 @@ impl Catalogue {
     /// Keeps all that has been in force since the oldest deploy that is kept.
     pub(super) fn trim(&mut self, oldest: Revision) {
         for editions in self.editions.values_mut() {
-            while editions.len() > EDITIONS_KEPT && editions[1].revision <= oldest {
+            let is_a_past_halt =
+                |it: &[Edition]| it[1].is_halted() && it[0].text == it[2].text && it[2].revision <= oldest;
+            while let Some(at) = editions.windows(3).position(is_a_past_halt) {
+                editions.drain(at + 1..at + 3);
+            }
+            while editions.iter().filter(|it| !it.is_halted()).count() > EDITIONS_KEPT && editions[1].revision <= oldest
+            {
                 editions.remove(0);
             }
         }

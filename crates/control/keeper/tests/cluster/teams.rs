@@ -513,7 +513,6 @@ fn a_program_that_faults_on_anothers_fact_is_halted_until_it_can_run_again() {
     let shared = "fact thermal_cap(inverter; kw: number) at inverter.";
     let faults = [
         "limit(I, 1 / Kw) if thermal_cap(I, Kw).",
-        "failsafe limit(I, 1 / Kw) if thermal_cap(I, Kw).",
         "view least(kw: 1..9). least(min Kw) if thermal_cap(_, Kw). limit(I, Kw) if inverter(I, _, _), least(Kw).",
     ];
     for fault in faults {
@@ -550,4 +549,17 @@ fn a_programs_deploys_do_not_use_up_the_grids_rollback() {
     (0..40).for_each(|kw| _ = cluster.save(edition("market", kw)));
     cluster.save(Change::rollback_of(None, true, None));
     assert!(!cluster.has_a_note());
+}
+
+#[test]
+fn no_halt_does_without_a_failsafe_or_a_trip() {
+    let latch = "state off(inverter; on: 0..1 starts 0) at inverter. limit(I, 0) if off(I, 1).";
+    let share = "fact thermal_cap(inverter; kw: number) at inverter. share(I, 1 / Kw) if thermal_cap(I, Kw).";
+    for rules in
+        ["failsafe limit(I, Kw) if share(I, Kw).".to_owned(), format!("{latch} next off(I, 1) if share(I, 2).")]
+    {
+        let mut cluster = Cluster::of_three_teams();
+        cluster.save(deploy("frail.rules", &format!("{} {share} {rules}", text("market", 4))));
+        cluster.assert_refuses(put("thermal_cap inverter=f1i0 kw=0"), "frail.rules");
+    }
 }
