@@ -108,11 +108,14 @@ fn a_server_that_is_started_again_goes_on_from_the_last_readings() {
     for (signal, volts, export_w) in
         [(Signal::SIGTERM, 253, 2_000), (Signal::SIGKILL, 230, 5_000), (Signal::SIGKILL, 253, 2_000)]
     {
+        let before = eventually(|| home.running());
         // Its gateway has most likely yet to take this.
         home.post(VOLTS, volts, unix_s());
         rig.signal("sep2", signal);
         rig.wait_for("sep2");
         home = home.at(rig.serve("sep2").unwrap());
+        let first = eventually(|| home.running());
+        assert!(first.export_w <= export_w || first.mrid == before.mrid, "a new control rests on the older reading");
         home.wait_for(export_w);
     }
 }
@@ -342,7 +345,7 @@ fn a_schedule_is_published_ahead_only_where_it_tightens_the_default() {
     assert_eq!(found, [(tight, tight + 600, 700)]);
     // Its rows outlast it.
     rig.write_program(300, "");
-    rig.run("deploy homes.rules --yes");
+    rig.run("deploy homes.rules --yes --shelve envelope");
     eventually(|| (ahead().count() == 0).then_some(()));
     rig.run("rollback --yes");
     eventually(|| (ahead().count() > 0).then_some(()));
