@@ -303,3 +303,18 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 - [Every place that replaces a stored file, or chooses between two](replacing-stored-files.md)
 - [A reserve in the lease](reserve-in-the-lease.md)
 - [A second reading of the tests and judges since a79917ef](second-reading.md)
+
+## The fixes of release 0.6.0
+
+| entry | does it stand? |
+| --- | --- |
+| [A sample's times](a-samples-times.md) | Yes |
+| [A change must name each tag that it ends](naming-what-a-change-ends.md) | Yes |
+| [One budget of time for the whole tree](one-budget-of-time.md) | Yes |
+| [A device has one memory](one-memory.md) | Yes |
+| [What the IEEE 2030.5 server remembers](sep2-unknown-is-never-free.md) | Yes |
+| [One function for the bounds, and one comparison for each change](stop-bounds-and-overruling.md) | Yes |
+| [A gateway keeps a stop's bounds](stop-bounds-at-the-gateway.md) | Yes |
+| [What an override does to a device that no program has claimed](unclaimed-devices.md) | Yes |
+| [One verdict for each device](verdicts.md) | Yes |
+| [What programs share, as the tools see it](what-programs-share.md) | Yes |

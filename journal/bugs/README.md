@@ -836,3 +836,202 @@ Mostly in `testbed`.
 - [The search could not see most of the worst bugs](the-search-could-not-see-a-lifted-cut.md)
 - [Most tests forced a topology that is not the default](the-tests-forced-local-gateways.md)
 - [Two simulated tests that passed by their draws](two-tests-that-passed-by-their-draws.md)
+
+## Found in release 0.6.0, and in its fixes
+
+- [An MQTT backlog's old bad record withdraws a newer reading](a-backlogs-old-bad-record-withdraws-a-newer-reading.md) **Open.**
+- [A backup with a timed row that its program needs could not be restored](a-backup-with-a-needed-timed-row-cannot-be-restored.md)
+- [A blackout in one area failed the rest safe](a-blackout-in-one-area-failed-the-rest-safe.md)
+- [A blip on a link lost a cut until the next renewal](a-blip-lost-a-cut-until-the-next-renewal.md)
+- [When 10,000 meters reported on the minute, over half were dropped](a-burst-of-reports-was-dropped.md)
+- [A bus's trip rose to the fail-safe while the hosts were away](a-bus-trip-rose-to-the-failsafe.md)
+- [A client that restarts with new names has its power doubled, and then lost for good](a-client-that-restarts-with-new-names-loses-its-power-for-good.md) **Open.**
+- [A dark gateway delays a tag under a long lease](a-dark-gateway-delays-a-tag-under-a-long-lease.md) **Open.**
+- [A dark gateway elsewhere kept a returning one out](a-dark-gateway-elsewhere-kept-a-returning-one-out.md)
+- [A dark gateway keeps a latch on a total from tripping again](a-dark-gateway-keeps-a-latch-on-a-total-from-tripping-again.md) **Open.**
+- [A dark gateway kept latches from tripping](a-dark-gateway-kept-latches-from-tripping.md)
+- [A clock that equipment once gave hid the gateway's own](a-dead-clock-hid-the-gateways.md)
+- [A dead quick sensor, or a meter that said it was faulty, went on counting](a-dead-or-faulty-sensor-went-on-counting.md)
+- [A deploy beside a dark gateway keeps latches from tripping](a-deploy-beside-a-dark-gateway-keeps-latches-from-tripping.md) **Open.**
+- [A device that restarted with its gateway was left at full power](a-device-lost-the-lease-that-it-was-left.md)
+- [A draft in another program's tab undid a colleague's deploy](a-draft-in-another-programs-tab-undid-a-deploy.md)
+- [A driver written for release 0.6.0 gets no fail-safe after a reboot](a-driver-written-for-the-last-release-gets-no-failsafe-after-a-reboot.md)
+- [A dropped output lapsed to a fail-safe that its timer no longer gave](a-dropped-output-lapsed-to-an-old-failsafe.md)
+- [A dropped state, or a trip that had been reset, came back](a-dropped-state-came-back.md)
+- [A fault of main has a crew's tag refused](a-fault-of-main-has-a-crews-tag-refused.md) **Open.**
+- [A feeder's trip rises to the fail-safe at its own gateway](a-feeders-trip-rises-to-the-failsafe-at-its-own-gateway.md) **Open.**
+- [A gateway with no trusted clock loses a run that the historian missed](a-gateway-with-no-trusted-clock-loses-a-run-that-the-historian-missed.md) **Open.**
+- [A halt and a resume repeated a command to a breaker](a-halt-and-a-resume-repeat-a-command-to-a-switch.md)
+- [A halted program's faulty fail-safe lets its inverter go](a-halted-programs-faulty-failsafe-lets-its-inverter-go.md) **Open.**
+- [A host that had restarted could not date its answer, or dated it seconds too old](a-host-could-not-date-its-answer.md)
+- [100,000 reports in a second lose nothing, but can cost a lease](a-hundred-thousand-reports-at-once-cost-a-lease.md)
+- [A keeper whose clock had stood still said that no stop was in force](a-keeper-whose-clock-has-stood-still-says-that-no-stop-is-in-force.md) **Open.**
+- [A large gateway stalled each minute, or was aborted](a-large-gateway-stalled-each-minute.md)
+- [A meter's last will withdrew nothing, and yesterday's withdrew a new reading](a-last-will-withdrew-nothing.md)
+- [A latch that was once reset misses a report from during a restart](a-latch-that-was-once-reset-misses-a-report-from-during-a-restart.md) **Open.**
+- [A leader's wrong calendar let a deploy drop a schedule unasked](a-leaders-wrong-calendar-lets-a-deploy-drop-a-schedule-unasked.md) **Open.**
+- [A lift was refused as too old after a keeper's clock had stood still](a-lift-is-refused-as-too-old-after-a-keepers-clock-has-stood-still.md) **Open.**
+- [A limited key filled the keepers](a-limited-key-filled-the-keepers.md)
+- [A limited key's deploys kept tags out, and took the grid's rollback away](a-limited-keys-deploys-held-others-up.md)
+- [A limited key's fact halted another team's protection](a-limited-keys-fact-halts-another-teams-trip.md)
+- [A long reversion timer is not started again after an inverter's power cut](a-long-timer-is-not-started-again-after-an-inverters-power-cut.md)
+- [A migration could be cut off between its two files](a-migration-could-be-cut-off-between-its-two-files.md)
+- [A move lifted an ended timer's cut](a-move-lifted-an-ended-timers-cut.md)
+- [A night's standby draw ends an inverter's power for good](a-nights-standby-draw-ends-an-inverters-power-for-good.md) **Open.**
+- [An IEEE 2030.5 notification that was given up arrives after the stop](a-notification-that-was-given-up-arrives-after-the-stop.md)
+- [A numbered repeat was marked as no actuation](a-numbered-repeat-was-no-actuation.md)
+- [A pace held back a comparison, and a large step](a-pace-held-back-a-comparison.md)
+- [A pause hid a timer's dip](a-pause-hid-a-timers-dip.md)
+- [A pause in which hosts restart keeps a reading beyond its fresh](a-pause-in-which-hosts-restart-keeps-a-reading-beyond-its-fresh.md) **Open.**
+- [A paused gateway followed a schedule's row that had ended](a-paused-gateway-follows-a-schedules-row-that-has-ended.md) **Open.**
+- [A paused gateway raised a limit on a reading older than its `fresh`](a-paused-gateway-raises-a-limit-on-a-reading-older-than-its-fresh.md) **Open.**
+- [A plain `--yes` lifted a crew's tag](a-plain-yes-lifted-a-crews-tag.md)
+- [A grid model lifted a tag under a plain `--yes`](a-plain-yes-lifts-a-tag-by-a-grid-model.md) **Open.**
+- [A plain `--yes` lifted a tag while its inverter was cut anyway](a-plain-yes-lifts-a-tag-while-its-inverter-is-cut.md) **Open.**
+- [A point that was never posted keeps every stop unconfirmed](a-point-that-was-never-posted-keeps-every-stop-unconfirmed.md) **Open.**
+- [A preview hid what a change loosens](a-preview-hid-what-a-change-loosens.md)
+- [A program that redeclared a built-in fact shut out new IEEE 2030.5 clients](a-program-redeclared-a-built-in-fact.md)
+- [A socket client with `own_timer` that restarts with its gateway gets no fail-safe](a-rebooted-client-with-its-own-timer-gets-no-failsafe.md) **Open.**
+- [A release while its hosts are away loses a trip](a-release-while-its-hosts-are-away-loses-a-trip.md) **Open.**
+- [A removed device kept its setpoint for a whole long lease](a-removed-device-kept-its-setpoint.md)
+- [A replaced configuration was not synced](a-replaced-configuration-was-not-synced.md)
+- [A report from during a restart opens no switch](a-report-from-during-a-restart-opens-no-switch.md) **Open.**
+- [A report from during a restart tripped no latch](a-report-from-during-a-restart-tripped-no-latch.md)
+- [A slow meter's report from during a gateway's restart trips no latch](a-report-from-during-a-restart-trips-no-latch.md) **Open.**
+- [A restart brings a returning meter's old report back](a-restart-brings-a-returning-meters-old-report-back.md) **Open.**
+- [After a restart, an over-voltage was ignored until the slow meters reported](a-restart-ignored-an-over-voltage-until-slow-meters-reported.md)
+- [A restart leaves an unclaimed inverter stopped for good](a-restart-leaves-an-unclaimed-inverter-stopped-for-good.md)
+- [A restore ended a day's tag, since the keepers' calendars differed](a-restore-ends-a-days-tag-if-the-keepers-calendars-differ.md)
+- [A restore ends a day's tag if the new keepers' calendars are ahead](a-restore-ends-a-days-tag-if-the-new-keepers-calendars-are-ahead.md) **Open.**
+- [A restore on keepers with a fast calendar ended a day's tag](a-restore-ends-a-days-tag-if-the-new-keepers-calendars-are-fast.md) **Open.**
+- [A restore gives full power to an inverter that was claimed since the backup](a-restore-gives-full-power-to-an-inverter-claimed-since-the-backup.md)
+- [A rollback of a large removal lifted tripped latches](a-rollback-lifted-tripped-latches.md)
+- [A schedule that was saved after a restore was ignored, since the keepers' calendar was slow](a-schedule-saved-after-a-restore-is-ignored-if-the-calendar-is-slow.md)
+- [A second blackout ended every timed tag](a-second-blackout-ends-every-timed-tag.md)
+- [A second restart lost a gateway's history while the historian was down](a-second-restart-loses-history-while-the-historian-is-down.md)
+- [A serial answer is cut short by a checksum in its data](a-serial-answer-is-cut-short-by-a-checksum-in-its-data.md)
+- [A serial inverter's fail-safe waited 2 s for its identity to be read](a-serial-inverters-failsafe-waited-for-its-identity.md)
+- [A server on a new machine cannot cancel a withdrawn row](a-server-on-a-new-machine-cannot-cancel-a-withdrawn-row.md) **Open.**
+- [An IEEE 2030.5 server's old disk undoes the stop in a dark area](a-servers-old-disk-undoes-the-stop-in-a-dark-area.md) **Open.**
+- [A short outage lifted a cut under a long lease](a-short-outage-lifted-a-cut-under-a-long-lease.md)
+- [A site meter confirms no stop once its client has new names](a-site-meter-confirms-no-stop-once-its-client-has-new-names.md) **Open.**
+- [A dead gateway failed its neighbours safe, if its meter or their links were slow](a-slow-dead-gateway-failed-its-neighbours-safe.md)
+- [A slow inverter loses its long lease when its gateway restarts](a-slow-inverter-loses-its-long-lease-when-its-gateway-restarts.md) **Open.**
+- [A slow inverter that obeys is listed as `DISOBEYS`](a-slow-inverter-that-obeys-is-listed-as-disobeying.md) **Open.**
+- [A slow meter that moves goes back to an older report](a-slow-meter-that-moves-goes-back-to-an-older-report.md) **Open.**
+- [A slow Modbus meter's change is dropped unless its sign of life moves in the same poll](a-slow-meters-change-is-dropped-unless-its-sign-of-life-moves-too.md)
+- [A socket client's power from before the stop confirms it](a-socket-clients-power-from-before-the-stop-confirms-it.md) **Open.**
+- [A stop was confirmed while an output that a restore had dropped ran on](a-stop-is-confirmed-while-an-output-that-a-restore-dropped-runs.md) **Open.**
+- [A stop waited up to 26 s for a keepalive](a-stop-waited-for-a-keepalive.md)
+- [A stop waits out the retries of an IEEE 2030.5 subscriber's last outage](a-stop-waits-out-the-retries-of-a-subscribers-last-outage.md)
+- [A switch was operated twice](a-switch-was-operated-twice.md)
+- [A tag is called in force at a battery that an override charges](a-tag-is-called-in-force-at-a-battery-that-an-override-charges.md)
+- [A tag that is confirmed under a stop lets go at the lift](a-tag-that-is-confirmed-under-a-stop-lets-go-at-the-lift.md)
+- [A timed tag ended early after a keeper's clock had stood still](a-timed-tag-ends-early-after-a-keepers-clock-has-stood-still.md)
+- [A timer counted through a pause of three minutes](a-timer-counted-through-a-long-pause.md)
+- [A timer counts through a pause in which its hosts restart](a-timer-counts-through-a-pause-in-which-its-hosts-restart.md) **Open.**
+- [A timer counted through a pause of three minutes](a-timer-counts-through-a-pause-of-three-minutes.md) **Open.**
+- [A timer lets a short outage lift a cut under a long lease](a-timer-lets-a-short-outage-lift-a-cut-under-a-long-lease.md) **Open.**
+- [A timer waited for every slow meter of its scope, or never ended](a-timer-waited-for-slow-meters.md)
+- [A trip or a tag waited for a slow meter that its rule did not read](a-trip-waited-for-a-meter-that-it-did-not-read.md)
+- [A gateway that had been paused followed a row that had ended](a-woken-gateway-followed-an-ended-row.md)
+- [A worse answer was preferred](a-worse-answer-was-preferred.md)
+- [`enrol accept` left a board at its old address](accept-leaves-an-enrolled-board-at-its-old-address.md)
+- [An area that was added since the backup ran on unseen after a restore](an-area-added-since-the-backup-runs-on-unseen-after-a-restore.md) **Open.**
+- [An area that missed a change of stop keeps the older bounds](an-area-that-missed-a-change-of-stop-keeps-the-older-bounds.md) **Open.**
+- [An `--at-least` starts an inverter whose tag acts through a state](an-at-least-starts-an-inverter-whose-tag-acts-through-a-state.md)
+- [An `--at-least` was blamed for a tag's lost energy](an-at-least-was-blamed-for-a-tags-lost-energy.md)
+- [An `--at-most` raises an inverter that no program has claimed](an-at-most-raises-an-inverter-that-no-program-has-claimed.md)
+- [On a serial line with nothing to read, the adapter's echo stands in for a dead device](an-echo-stands-in-for-a-dead-write-only-device.md)
+- [An empty disk follows a deploy that slipped past a stop](an-empty-disk-follows-a-deploy-that-slipped-past-a-stop.md) **Open.**
+- [A model 704 inverter that restarts with its gateway is left at full power under a long lease](an-inverter-that-restarts-with-its-gateway-is-left-at-full-power.md) **Open.**
+- [An island of one substation controller lifts a living sensor's cut](an-island-of-one-substation-controller-lifts-a-living-sensors-cut.md) **Open.**
+- [An island, or a move, lifted a living sensor's cut](an-island-or-a-move-lifted-a-living-sensors-cut.md)
+- [An old disk restarts a stopped battery that is read back](an-old-disk-restarts-a-stopped-battery-that-is-read-back.md)
+- [An old disk with an override undoes a stop that is not read back](an-old-disk-with-an-override-undoes-a-stop-that-is-not-read-back.md) **Open.**
+- [An old disk's fail-safe replaces a held value after a blackout](an-old-disks-failsafe-replaces-a-held-value-after-a-blackout.md) **Open.**
+- [An old sample acted as a new one](an-old-sample-acted-as-a-new-one.md)
+- [An upgrade lifted an ended timer's cut](an-upgrade-lifted-an-ended-timers-cut.md)
+- [An upgrade withholds a switch's next command](an-upgrade-withholds-a-switchs-next-command.md) **Open.**
+- [Another program's `fresh` hid a gap from a timer](another-programs-fresh-hid-a-gap.md)
+- [Another team's range or state had a crew's override or tag refused](another-teams-declarations-refused-a-tag.md)
+- [Another team's `fresh` had `watch` call a dead sensor's bus normal](another-teams-fresh-has-watch-call-a-dead-sensors-bus-normal.md)
+- [Another team's input silenced the voltage alarm, and its fact turned SCADA's indication off](another-teams-names-silenced-the-alarms.md)
+- [An `--at-least` started a tagged inverter unasked](at-least-overrules-unasked.md)
+- [`--based-on` and `restore` undid a colleague's change unasked](based-on-and-restore-undid-changes-unasked.md)
+- [A rollback or a deploy took an output out of a stop](change-moves-a-stop.md)
+- [The list of controls changed between two pages](controls-changed-between-two-pages.md)
+- [Deleted rows filled the keepers for good](deletes-filled-the-keepers.md)
+- [A deploy that was waiting for a majority restarted a battery under a stop](deploy-logged-before-a-stop-weakens-it.md)
+- [DNP3 confirms another integer than it was sent](dnp3-confirms-another-integer-than-it-was-sent.md)
+- [Dying gateways used up everyone's long lease](dying-gateways-used-up-everyones-long-lease.md)
+- [Timed facts that kept ending starved every change](ending-facts-starved-every-change.md)
+- [With the keepers lost, `facts` said "No rows" while tags held](facts-listed-no-tag-after-a-loss.md)
+- [Five snags in the console with several programs](five-snags-in-the-console-with-several-programs.md)
+- [A gateway that was cut off just after its start closed a tagged switch](fresh-gateway-closes-a-tagged-switch.md)
+- [Full keepers had no memory to restore their own backup](full-keepers-have-no-memory-to-restore-their-own-backup.md) **Open.**
+- [Going back a release erased the report's causes](going-back-a-release-erased-the-reports-causes.md)
+- [Halts used up a program's rollback](halts-use-up-a-programs-rollback.md)
+- [The history mixed devices of two tables that share an id](history-mixes-devices-of-two-tables-that-share-an-id.md) **Open.**
+- [Hosts that restart together with no leader silence the server](hosts-that-restart-together-with-no-leader-silence-the-server.md) **Open.**
+- [`init` turned a controller's thousands into decimals](init-turns-a-controllers-thousands-into-decimals.md)
+- [A large gateway's over-voltage raised no alarm, and grave alarms had a low priority](large-gateway-raised-no-over-voltage-alarm.md)
+- [Late local time in the hour that comes twice is taken for new](late-local-time-in-the-hour-that-comes-twice-is-taken-for-new.md) **Open.**
+- [A lift waited a whole lease for an inverter that had moved away](lift-waits-for-a-device-that-has-left.md)
+- [A lifted `--at-least` overtook an earlier tag](lifted-at-least-overtakes-a-tag.md)
+- [A model 123 inverter went to full power when its gateway died](model-123-timer-lifts-the-limit.md)
+- [The MQTT driver ignored every meter for the hour that comes twice](mqtt-ignored-the-hour-that-comes-twice.md)
+- [A gateway with an old or empty disk wrote a fail-safe above an override or an envelope](old-disks-failsafe-on-the-socket.md)
+- [The stop was confirmed while full power waited in the socket](old-values-waited-in-the-socket.md)
+- [One inverter's voltage hides another's in the same home](one-inverters-voltage-hides-anothers-in-the-same-home.md) **Open.**
+- [One lost or late message of a recovery cost seconds](one-late-message-of-a-recovery-cost-seconds.md)
+- [One program's fault had another team's tag refused](one-programs-fault-refused-anothers-tag.md)
+- [One program's sum that overflows has a crew's tag refused](one-programs-sum-that-overflows-has-a-crews-tag-refused.md) **Open.**
+- [One slow meter made every SCADA point of its relation invalid](one-slow-meter-made-every-scada-point-invalid.md)
+- [Outputs failed safe until a slow meter reported](outputs-failed-safe-until-a-slow-meter-reported.md)
+- [An override started a battery under a stop](override-beats-the-stop.md)
+- [An override missed an area that returned while there was no leader](override-misses-an-area-with-no-leader.md)
+- [A crew's override followed another team's topology](overrides-followed-another-teams-topology.md)
+- [A keeper whose clock had stood still said that no stop was in force](paused-keeper-said-that-no-stop-was-in-force.md)
+- [A power from before the stop confirmed it](power-from-before-the-stop-confirmed-it.md)
+- [`put --wait` confirms a tag that has yet to pass through a state](put-wait-confirms-a-tag-that-has-yet-to-pass-through-a-state.md)
+- [`put --wait` said "In force" while the tagged inverter ran](put-wait-said-in-force-of-a-running-inverter.md)
+- [Renaming a table ended a crew's override, unsaid](rename-ends-an-override.md)
+- [A restore brought back an override that was lifted before an upgrade](restore-brings-back-a-lift-from-before-an-upgrade.md)
+- [A restore on empty keepers restarted a battery under a stop](restore-on-empty-keepers-restarts-a-battery-under-a-stop.md) **Open.**
+- [Retiring a misspelt operator's keys was called saved](retiring-a-misspelt-operators-keys-was-called-saved.md)
+- [Retiring all keys cut off a gateway that had no work yet](retiring-all-keys-cuts-off-a-gateway-that-has-no-work-yet.md)
+- [Retiring all keys cuts off an idle gateway that is switched off](retiring-all-keys-cuts-off-an-idle-gateway-that-is-switched-off.md) **Open.**
+- [Rows that began a second late left gaps](rows-that-began-a-second-late-left-gaps.md)
+- [A running inverter was presumed to be at its fail-safe, and a limit was shown at a device that has none](running-inverter-presumed-at-its-failsafe.md)
+- [Under a long lease, SCADA cleared an over-voltage when a link broke for a few seconds](scada-cleared-an-over-voltage-in-a-blip.md)
+- [Under a long lease, a blip on a link has SCADA clear an over-voltage that the rules still act on](scada-clears-an-over-voltage-in-a-blip-under-a-long-lease.md) **Open.**
+- [The IEEE 2030.5 server hid its causes, showed a dead subscriber as well, and lost a connection point](sep2-causes-not-shown.md)
+- [A real IEEE 2030.5 client was freed from its limit and from the stop](sep2-client-freed-from-its-limit.md)
+- [A crash of the IEEE 2030.5 server lifted a cut on an older reading](sep2-crash-lifted-a-cut-on-an-older-reading.md)
+- [After a restart of the IEEE 2030.5 server, healthy homes missed the stop](sep2-healthy-homes-missed-the-stop-after-a-restart.md)
+- [By IEEE 2030.5, a home exported after a short row and between staggered ones](sep2-home-exported-after-and-between-rows.md)
+- [By IEEE 2030.5, a good lease was given up, and another was outlasted](sep2-lease-given-up-or-outlasted.md)
+- [One IEEE 2030.5 client hid another's over-voltage](sep2-one-client-hid-anothers-over-voltage.md)
+- [IEEE 2030.5 readings were lost in silence](sep2-readings-lost-in-silence.md)
+- [IEEE 2030.5 readings were taken for what they were not](sep2-readings-taken-for-what-they-were-not.md)
+- [Hosts that restarted with no leader silenced the IEEE 2030.5 server](sep2-restarted-hosts-silenced-the-server.md)
+- [A shadow's schedule cut real homes by IEEE 2030.5](sep2-shadows-schedule-cut-real-homes.md)
+- [By IEEE 2030.5, a stop was confirmed by readings that did not measure the whole device after it](sep2-stop-confirmed-by-no-measurement.md)
+- [A row that was withdrawn over a restart was never cancelled](sep2-withdrawn-row-never-cancelled.md)
+- [A slow inverter that obeyed was listed as disobeying](slow-inverter-was-listed-as-disobeying.md)
+- [Splitting a program lifted a tripped latch](splitting-a-program-lifted-a-latch.md)
+- [Splitting a program lifts a latch that is not kept](splitting-a-program-lifts-a-latch-that-is-not-kept.md) **Open.**
+- [The stop was confirmed while the inverter's MQTT meter showed full power](stop-confirmed-against-its-mqtt-meter.md)
+- [The stop was confirmed for the wrong inverter, or by a keeper that did not know them all](stop-confirmed-for-the-wrong-inverter.md)
+- [The stop missed an inverter that no program had claimed](stop-misses-an-unclaimed-inverter.md)
+- [Silent strangers kept a DNP3 master, and its stop, out](strangers-kept-the-stop-from-dnp3.md)
+- [A halt started two tagged inverters](the-last-tag-on-a-feeder-halts-its-program-and-starts-the-tagged-inverters.md)
+- [The MQTT driver went deaf in four ways, and could be made to hold 256 MiB](the-mqtt-driver-went-deaf.md)
+- [A trip was lost by a release, a full disk, or a restart of its hosts](three-ways-to-lose-a-trip.md)
+- [Two fail-safes in a limited key's program had a crew's tag refused](two-failsafes-in-a-limited-keys-program-have-a-crews-tag-refused.md) **Open.**
+- [A tag behind views of many rules let go in fail-safe](unfolding-gave-up-in-silence.md)
+- [An output that was left unwritten could not be overridden](unwritten-output-cannot-be-overridden.md)
+- [Watch shows a tag that the home has not heard of](watch-shows-a-tag-that-the-home-has-not-heard-of.md) **Open.**
+- [Will that is published while the driver is down withdraws nothing](will-that-is-published-while-the-driver-is-down-withdraws-nothing.md) **Open.**
+- [With the keepers down, a dead gateway fails its feeder safe](with-the-keepers-down-a-dead-gateway-fails-its-feeder-safe.md) **Open.**
