@@ -43,7 +43,7 @@ impl Devices {
             timetables: Timetables::default(),
             watching_since: now,
             clock: LogicalClock::new(now),
-            wiring: Wiring::default(),
+            wiring: Wiring::new(now),
         }
     }
 

@@ -69,6 +69,8 @@ pub struct Sensors {
     shelf_lives: FxHashMap<(DeviceName, Arc<str>), ShelfLives>,
     /// Until when the first sample of each of those is awaited.
     first_due: FxHashMap<(DeviceName, Arc<str>), Instant>,
+    /// For each device that may have come back: when it left. No sample from before then counts.
+    left: FxHashMap<DeviceName, Instant>,
     started: Instant,
     /// No reading is awaited from then on.
     settled: Instant,
@@ -96,7 +98,9 @@ struct Sensor {
     sampled: Instant,
     /// The latest that it can have been taken.
     arrived: Instant,
-    /// How long that was after the one before.
+    /// See [`Sensors::left`].
+    left: Instant,
+    /// How long it arrived after the one before.
     period: Duration,
     /// For how long that would count under the usual lease.
     life: Duration,
@@ -152,6 +156,7 @@ impl Sensors {
             assigned: FxHashMap::default(),
             shelf_lives: FxHashMap::default(),
             first_due: FxHashMap::default(),
+            left: FxHashMap::default(),
             started: now,
             settled: now,
             stand_ins: FxHashSet::default(),
@@ -170,6 +175,7 @@ impl Sensors {
         let keys = inputs.map(|input| (input.device.clone(), input.known_name().clone()));
         self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
         self.settled = self.settled.max(until);
+        self.left.retain(|_, left| now - *left < Timing::LONGEST_FRESH);
         self.assigned = self.first_due.keys().map(|key| (key.clone(), None)).collect();
         self.unread = self.ids.keys().filter(|key| !self.assigned.contains_key(key)).count();
         self.outputs = duties.iter().map(|duty| duty.outputs.len()).sum();
@@ -267,6 +273,7 @@ impl Sensors {
                     sample: None,
                     sampled: Instant::LONG_AGO,
                     arrived: Instant::LONG_AGO,
+                    left: self.left.get(device).copied().unwrap_or(Instant::LONG_AGO),
                     period: Duration::ZERO,
                     life: READING_LIFE,
                     last_slow: Instant::LONG_AGO,
@@ -325,7 +332,7 @@ impl Sensors {
     pub fn set(&mut self, id: SensorId, span: RangeInclusive<Instant>, values: &[Number], now: Instant) {
         let (sensor, taken, arrived) = (&mut self.sensors[id.0], *span.start(), *span.start().max(span.end()));
         let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
-        if values.len() != sensor.columns.len() || !is_newest {
+        if values.len() != sensor.columns.len() || !is_newest || taken < sensor.left {
             return;
         }
         let is_first = sensor.sampled == Instant::LONG_AGO;
@@ -399,9 +406,11 @@ impl Sensors {
 
     /// Another gateway may have had later samples of this device since it `left`.
     pub fn forget_samples(&mut self, device: &DeviceName, left: Instant) {
+        self.left.insert(device.clone(), left);
         for (_, id) in self.ids.iter().filter(|((its, _), _)| its == device) {
             let sensor = &mut self.sensors[id.0];
-            if sensor.sample.take_if(|_| sensor.arrived <= left).is_some() {
+            sensor.left = left;
+            if sensor.sample.take_if(|_| sensor.sampled < left).is_some() {
                 (sensor.recent, self.edition) = (Recent::default(), self.edition + 1);
             }
         }

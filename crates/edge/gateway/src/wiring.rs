@@ -7,19 +7,25 @@ use poletop_plan::{DeviceName, Dropped, Duty, Revision, Timing};
 use crate::Instant;
 use crate::rollout::{OVERLAP, ROLLOUT};
 
-#[derive(Default)]
 pub struct Wiring {
     /// Each with the time since which it has been.
     read: BTreeMap<DeviceName, Instant>,
     /// When each device left the assignment altogether, while a sample from before then could still count.
     left: BTreeMap<DeviceName, Instant>,
-    assigned: BTreeSet<DeviceName>,
+    /// `None` until the first assignment of this start.
+    assigned: Option<BTreeSet<DeviceName>>,
+    /// Any device that its first assignment lacks may have left just before then.
+    started: Instant,
     /// The last revision before a device came, and when that was.
     change: Option<(Revision, Instant)>,
 }
 
 impl Wiring {
-    /// Gives each device that has come back, with when it left.
+    pub fn new(started: Instant) -> Wiring {
+        Wiring { read: BTreeMap::new(), left: BTreeMap::new(), assigned: None, started, change: None }
+    }
+
+    /// Gives each device that may have come back, with the latest that it can have left.
     pub fn follow(&mut self, duties: &[Duty], dropped: &[Dropped], now: Instant) -> Vec<(DeviceName, Instant)> {
         let gainers =
             duties.iter().filter(|duty| duty.inputs.iter().any(|input| !self.read.contains_key(&input.device)));
@@ -32,9 +38,9 @@ impl Wiring {
         let outputs = duties.iter().flat_map(|duty| duty.outputs.iter()).chain(dropped.iter().map(|it| &it.output));
         let assigned = BTreeSet::from_iter(outputs.map(|it| &it.device).chain(self.read.keys()).cloned());
         self.left.retain(|_, left| now - *left < Timing::LONGEST_FRESH);
-        self.left.extend(self.assigned.difference(&assigned).map(|it| (it.clone(), now)));
-        self.assigned = assigned;
-        self.left.extract_if(.., |device, _| self.assigned.contains(device)).collect()
+        let Some(before) = self.assigned.replace(assigned.clone()) else { return Vec::new() };
+        self.left.extend(before.difference(&assigned).map(|it| (it.clone(), now)));
+        assigned.difference(&before).map(|it| (it.clone(), self.left.remove(it).unwrap_or(self.started))).collect()
     }
 
     /// Whether an output may still be on a plan under which another gateway reads it.

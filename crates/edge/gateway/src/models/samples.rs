@@ -94,7 +94,7 @@ fn input() -> Input {
 impl Reader {
     fn new(now: Instant) -> Reader {
         let clock = LogicalClock::new(Instant(0));
-        Reader { sensors: Sensors::new(now), wiring: Wiring::default(), clock, last: None }
+        Reader { sensors: Sensors::new(now), wiring: Wiring::new(now), clock, last: None }
     }
 
     fn hear(&mut self, (taken, report): (Instant, i64), now: Instant) {
