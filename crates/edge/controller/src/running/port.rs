@@ -64,7 +64,7 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
     };
     let hosts = slice.label.hosts.iter().copied();
     Family {
-        timing: part.timing.of_frames(),
+        timing: part.timing,
         part: Channel { tree: part.tree, child: part.position },
         depth: part.depth,
         me,

@@ -124,6 +124,8 @@ impl Host {
         // One that is too far for any lease is heard, so nothing hangs on calls or witnesses.
         let is_tested = self.table.has_readings(place) && now < self.too_far_from(place);
         let is_untried = now < self.lost_from(place, Instant::LONG_AGO);
+        let graced = self.table.last(place).filter(|_| !self.grace.is_zero());
+        let until = graced.map_or(until, |last| last.frame.oldest + self.rhythm.limit + self.grace);
         let Place { life, called, .. } = &mut self.places[place];
         if is_tested {
             (life.until, life.called, life.is_untried) = (life.until.max(until), now.min(*called), is_untried);

@@ -114,6 +114,8 @@ pub struct Host {
     rank: usize,
     witnesses: Witnesses,
     rhythm: Rhythm,
+    /// See [`Rhythm::grace`].
+    grace: Duration,
     table: Table,
     places: Vec<Place>,
     callers: Vec<Caller>,
@@ -172,7 +174,7 @@ impl Host {
     pub fn new(family: Family, post: &impl Post) -> Host {
         let (now, count) = (post.now(), family.children.len());
         let ways = family.children.iter().filter_map(|child| Some((post.hop(*child.hosts.first()?), Duration::ZERO)));
-        let rhythm = Rhythm::at_root(family.timing, ways, None, now);
+        let rhythm = Rhythm::at_root(family.timing.of_frames(), ways, None, now);
         let place = |child: &Member| Place {
             callers: 0..0,
             is_gateway: child.is_gateway,
@@ -188,7 +190,7 @@ impl Host {
             twin_called: Instant::NEVER,
         };
         let name = [family.me.0, post.boot(), family.part.tree.0, family.part.child.into(), now.0.cast_unsigned()];
-        let route = Route::new(name.into_iter().fold(0, mix) as u32, count, family.timing.lease());
+        let route = Route::new(name.into_iter().fold(0, mix) as u32, count, rhythm.timing.lease());
         let mut host = Host {
             me: family.me,
             part: family.part,
@@ -197,6 +199,7 @@ impl Host {
             rank: family.rank,
             witnesses: Witnesses::NONE,
             rhythm,
+            grace: Rhythm::grace(family.timing),
             table: Table::new(family.children.iter().map(|child| child.gateways), family.depth, route, now),
             places: family.children.iter().map(place).collect(),
             callers: Vec::new(),

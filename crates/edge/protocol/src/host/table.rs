@@ -141,7 +141,12 @@ impl Table {
         self.rows[place].held.as_ref()
     }
 
-    /// The same, unless it came from a twin.
+    /// The frame that is held, or else the last that was.
+    pub fn last(&self, place: usize) -> Option<&Heard> {
+        self.held(place).or(self.rows[place].departed.as_ref().map(|(last, _)| last))
+    }
+
+    /// That which is held, unless it came from a twin.
     pub fn heard_directly(&self, place: usize) -> Option<&Heard> {
         self.held(place).filter(|_| self.rows[place].carrier.is_none())
     }
