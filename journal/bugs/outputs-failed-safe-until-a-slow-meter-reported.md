@@ -11,4 +11,6 @@ A driver could not send a report from before a reboot, since its time was negati
 
 **Cost.** As [for timers](a-timer-waited-for-slow-meters.md).
 
-**Tests.** `no_deploy_waits_for_slow_meters`, `no_restart_waits_for_slow_meters`, `a_timer_counts_through_slow_samples_and_makes_none_go_missing`, and the row's six stories.
+**Tests.** `no_deploy_waits_for_slow_meters`, `no_restart_waits_for_slow_meters`, `a_timer_counts_through_slow_samples_and_makes_none_go_missing`, and five of the row's six stories.
+
+**Still open.** `a_save_turns_a_blink_into_a_long_lapse`. Its six lapses were all 1.07 to 1.34 s. Four are now 0.5 to 0.7 s, and two are still 1.3 s. The first may be the doubt that follows a gateway's start. The last was not traced.
