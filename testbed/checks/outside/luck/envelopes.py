@@ -143,12 +143,12 @@ def changes(poletop: str) -> Findings:
               "has only one of them": PROGRAM.replace(", kvar: number", "").replace("Kw, _)", "Kw)").replace("_, _)", "_)"), "requires it": PROGRAM.replace(" optional", "")}
     for what, text in drafts.items():
         since = now()
-        street.deploy(text, "--shelve envelope")
+        street.deploy(text, "--yes")
         sleep(2)
         street.must("rollback --yes")
         sleep(2)
         yield street.gets(f"the row holds under a program that {what}", "i0", 1, since)
-    street.deploy(re.sub(r".*(envelope|all\().*\n", "", PROGRAM) + "limit(I, 8) if inverter(I, _).", "--shelve envelope")
+    street.deploy(re.sub(r".*(envelope|all\().*\n", "", PROGRAM) + "limit(I, 8) if inverter(I, _).", "--yes --shelve envelope")
     needs(lambda: street.limit("i0") == 8, "a program with no schedule")
     street.kill("bus/a")
     street.wipe("bus/a")
