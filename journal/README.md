@@ -309,6 +309,7 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | entry | does it stand? |
 | --- | --- |
 | [A sample's times](a-samples-times.md) | Yes |
+| [Format 6, and a frozen replay of 0.6.0's log](freezing-format-5.md) | Yes |
 | [A change must name each tag that it ends](naming-what-a-change-ends.md) | Yes |
 | [One budget of time for the whole tree](one-budget-of-time.md) | Yes |
 | [A device has one memory](one-memory.md) | Yes |

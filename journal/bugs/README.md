@@ -846,6 +846,7 @@ Mostly in `testbed`.
 - [When 10,000 meters reported on the minute, over half were dropped](a-burst-of-reports-was-dropped.md)
 - [A bus's trip rose to the fail-safe while the hosts were away](a-bus-trip-rose-to-the-failsafe.md)
 - [A client that restarts with new names has its power doubled, and then lost for good](a-client-that-restarts-with-new-names-loses-its-power-for-good.md) **Open.**
+- [A crash of the server on a stalled disk lifts a cut](a-crash-of-the-server-on-a-stalled-disk-lifts-a-cut.md) **Open.**
 - [A dark gateway delays a tag under a long lease](a-dark-gateway-delays-a-tag-under-a-long-lease.md) **Open.**
 - [A dark gateway elsewhere kept a returning one out](a-dark-gateway-elsewhere-kept-a-returning-one-out.md)
 - [A dark gateway keeps a latch on a total from tripping again](a-dark-gateway-keeps-a-latch-on-a-total-from-tripping-again.md) **Open.**
@@ -853,6 +854,7 @@ Mostly in `testbed`.
 - [A clock that equipment once gave hid the gateway's own](a-dead-clock-hid-the-gateways.md)
 - [A dead quick sensor, or a meter that said it was faulty, went on counting](a-dead-or-faulty-sensor-went-on-counting.md)
 - [A deploy beside a dark gateway keeps latches from tripping](a-deploy-beside-a-dark-gateway-keeps-latches-from-tripping.md) **Open.**
+- [A deploy with no preview lifts a tag unnamed](a-deploy-with-no-preview-lifts-a-tag-unnamed.md) **Open.**
 - [A device that restarted with its gateway was left at full power](a-device-lost-the-lease-that-it-was-left.md)
 - [A draft in another program's tab undid a colleague's deploy](a-draft-in-another-programs-tab-undid-a-deploy.md)
 - [A driver written for release 0.6.0 gets no fail-safe after a reboot](a-driver-written-for-the-last-release-gets-no-failsafe-after-a-reboot.md)
@@ -874,6 +876,8 @@ Mostly in `testbed`.
 - [A limited key filled the keepers](a-limited-key-filled-the-keepers.md)
 - [A limited key's deploys kept tags out, and took the grid's rollback away](a-limited-keys-deploys-held-others-up.md)
 - [A limited key's fact halted another team's protection](a-limited-keys-fact-halts-another-teams-trip.md)
+- [A limited key's replaced stop was called unconfirmed](a-limited-keys-replaced-stop-is-called-unconfirmed.md) **Open.**
+- [A lone gateway that restarts beside a dark one stays in fail-safe](a-lone-gateway-that-restarts-beside-a-dark-one-stays-in-failsafe.md) **Open.**
 - [A long reversion timer is not started again after an inverter's power cut](a-long-timer-is-not-started-again-after-an-inverters-power-cut.md)
 - [A migration could be cut off between its two files](a-migration-could-be-cut-off-between-its-two-files.md)
 - [A move lifted an ended timer's cut](a-move-lifted-an-ended-timers-cut.md)
@@ -898,7 +902,7 @@ Mostly in `testbed`.
 - [A report from during a restart opens no switch](a-report-from-during-a-restart-opens-no-switch.md) **Open.**
 - [A report from during a restart tripped no latch](a-report-from-during-a-restart-tripped-no-latch.md)
 - [A slow meter's report from during a gateway's restart trips no latch](a-report-from-during-a-restart-trips-no-latch.md) **Open.**
-- [A restart brings a returning meter's old report back](a-restart-brings-a-returning-meters-old-report-back.md) **Open.**
+- [A restart brings a returning meter's old report back](a-restart-brings-a-returning-meters-old-report-back.md)
 - [After a restart, an over-voltage was ignored until the slow meters reported](a-restart-ignored-an-over-voltage-until-slow-meters-reported.md)
 - [A restart leaves an unclaimed inverter stopped for good](a-restart-leaves-an-unclaimed-inverter-stopped-for-good.md)
 - [A restore ended a day's tag, since the keepers' calendars differed](a-restore-ends-a-days-tag-if-the-keepers-calendars-differ.md)
@@ -923,6 +927,7 @@ Mostly in `testbed`.
 - [A socket client's power from before the stop confirms it](a-socket-clients-power-from-before-the-stop-confirms-it.md) **Open.**
 - [A stop was confirmed while an output that a restore had dropped ran on](a-stop-is-confirmed-while-an-output-that-a-restore-dropped-runs.md) **Open.**
 - [A stop waited up to 26 s for a keepalive](a-stop-waited-for-a-keepalive.md)
+- [A stop waits for a keepalive behind a NAT that forgets early](a-stop-waits-for-a-keepalive-behind-a-nat-that-forgets-early.md) **Open.**
 - [A stop waits out the retries of an IEEE 2030.5 subscriber's last outage](a-stop-waits-out-the-retries-of-a-subscribers-last-outage.md)
 - [A switch was operated twice](a-switch-was-operated-twice.md)
 - [A tag is called in force at a battery that an override charges](a-tag-is-called-in-force-at-a-battery-that-an-override-charges.md)
@@ -931,8 +936,9 @@ Mostly in `testbed`.
 - [A timer counted through a pause of three minutes](a-timer-counted-through-a-long-pause.md)
 - [A timer counts through a pause in which its hosts restart](a-timer-counts-through-a-pause-in-which-its-hosts-restart.md) **Open.**
 - [A timer counted through a pause of three minutes](a-timer-counts-through-a-pause-of-three-minutes.md) **Open.**
-- [A timer lets a short outage lift a cut under a long lease](a-timer-lets-a-short-outage-lift-a-cut-under-a-long-lease.md) **Open.**
+- [A timer lets a short outage lift a cut under a long lease](a-timer-lets-a-short-outage-lift-a-cut-under-a-long-lease.md)
 - [A timer waited for every slow meter of its scope, or never ended](a-timer-waited-for-slow-meters.md)
+- [A timer waits for a neighbour that has just died](a-timer-waits-for-a-neighbour-that-has-just-died.md) **Open.**
 - [A trip or a tag waited for a slow meter that its rule did not read](a-trip-waited-for-a-meter-that-it-did-not-read.md)
 - [A gateway that had been paused followed a row that had ended](a-woken-gateway-followed-an-ended-row.md)
 - [A worse answer was preferred](a-worse-answer-was-preferred.md)
@@ -952,7 +958,7 @@ Mostly in `testbed`.
 - [An old disk's fail-safe replaces a held value after a blackout](an-old-disks-failsafe-replaces-a-held-value-after-a-blackout.md) **Open.**
 - [An old sample acted as a new one](an-old-sample-acted-as-a-new-one.md)
 - [An upgrade lifted an ended timer's cut](an-upgrade-lifted-an-ended-timers-cut.md)
-- [An upgrade withholds a switch's next command](an-upgrade-withholds-a-switchs-next-command.md) **Open.**
+- [An upgrade withholds a switch's next command](an-upgrade-withholds-a-switchs-next-command.md)
 - [Another program's `fresh` hid a gap from a timer](another-programs-fresh-hid-a-gap.md)
 - [Another team's range or state had a crew's override or tag refused](another-teams-declarations-refused-a-tag.md)
 - [Another team's `fresh` had `watch` call a dead sensor's bus normal](another-teams-fresh-has-watch-call-a-dead-sensors-bus-normal.md)
@@ -987,6 +993,7 @@ Mostly in `testbed`.
 - [One lost or late message of a recovery cost seconds](one-late-message-of-a-recovery-cost-seconds.md)
 - [One program's fault had another team's tag refused](one-programs-fault-refused-anothers-tag.md)
 - [One program's sum that overflows has a crew's tag refused](one-programs-sum-that-overflows-has-a-crews-tag-refused.md) **Open.**
+- [One program's view that outgrows its limit has a crew's tag refused](one-programs-view-that-outgrows-its-limit-has-a-crews-tag-refused.md) **Open.**
 - [One slow meter made every SCADA point of its relation invalid](one-slow-meter-made-every-scada-point-invalid.md)
 - [Outputs failed safe until a slow meter reported](outputs-failed-safe-until-a-slow-meter-reported.md)
 - [An override started a battery under a stop](override-beats-the-stop.md)
@@ -995,6 +1002,8 @@ Mostly in `testbed`.
 - [A keeper whose clock had stood still said that no stop was in force](paused-keeper-said-that-no-stop-was-in-force.md)
 - [A power from before the stop confirmed it](power-from-before-the-stop-confirmed-it.md)
 - [`put --wait` confirms a tag that has yet to pass through a state](put-wait-confirms-a-tag-that-has-yet-to-pass-through-a-state.md)
+- [Put wait exits with 0 for equipment that cannot be seen](put-wait-exits-with-0-for-equipment-that-cannot-be-seen.md) **Open.**
+- [Put wait for a bus's tag fails for a dead neighbour](put-wait-for-a-buses-tag-fails-for-a-dead-neighbour.md) **Open.**
 - [`put --wait` said "In force" while the tagged inverter ran](put-wait-said-in-force-of-a-running-inverter.md)
 - [Renaming a table ended a crew's override, unsaid](rename-ends-an-override.md)
 - [A restore brought back an override that was lifted before an upgrade](restore-brings-back-a-lift-from-before-an-upgrade.md)
@@ -1002,6 +1011,7 @@ Mostly in `testbed`.
 - [Retiring a misspelt operator's keys was called saved](retiring-a-misspelt-operators-keys-was-called-saved.md)
 - [Retiring all keys cut off a gateway that had no work yet](retiring-all-keys-cuts-off-a-gateway-that-has-no-work-yet.md)
 - [Retiring all keys cuts off an idle gateway that is switched off](retiring-all-keys-cuts-off-an-idle-gateway-that-is-switched-off.md) **Open.**
+- [Revoking a dead gateway loses a trip that its hosts have](revoking-a-dead-gateway-loses-a-trip-that-its-hosts-have.md) **Open.**
 - [Rows that began a second late left gaps](rows-that-began-a-second-late-left-gaps.md)
 - [A running inverter was presumed to be at its fail-safe, and a limit was shown at a device that has none](running-inverter-presumed-at-its-failsafe.md)
 - [Under a long lease, SCADA cleared an over-voltage when a link broke for a few seconds](scada-cleared-an-over-voltage-in-a-blip.md)
@@ -1030,6 +1040,7 @@ Mostly in `testbed`.
 - [The MQTT driver went deaf in four ways, and could be made to hold 256 MiB](the-mqtt-driver-went-deaf.md)
 - [A trip was lost by a release, a full disk, or a restart of its hosts](three-ways-to-lose-a-trip.md)
 - [Two fail-safes in a limited key's program had a crew's tag refused](two-failsafes-in-a-limited-keys-program-have-a-crews-tag-refused.md) **Open.**
+- [Under a stop, a limited key's program had a crew's tag refused](under-a-stop-a-limited-keys-program-has-a-crews-tag-refused.md) **Open.**
 - [A tag behind views of many rules let go in fail-safe](unfolding-gave-up-in-silence.md)
 - [An output that was left unwritten could not be overridden](unwritten-output-cannot-be-overridden.md)
 - [Watch shows a tag that the home has not heard of](watch-shows-a-tag-that-the-home-has-not-heard-of.md) **Open.**
