@@ -150,7 +150,11 @@ impl Port {
             // No answer will come.
             _ if self.dropping.is_some() && self.lacks_as_dropped(failsafe) => Instant::LONG_AGO,
             // The lease that runs may have a fail-safe which no longer holds.
-            Some(last) if self.dropping.is_some() && last.revision < self.floor && last.source != Source::Lapse => {
+            Some(last)
+                if self.dropping.is_some()
+                    && (last.revision < self.floor && last.source != Source::Lapse)
+                    && last.failsafe() != Some(failsafe) =>
+            {
                 self.basis.expires
             }
             _ if self.dropping.is_some() => Instant::NEVER,
