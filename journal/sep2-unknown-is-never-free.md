@@ -30,8 +30,8 @@ Both passed. Neither 100,000 clients nor a start from so large a store has been 
 
 ## When the disk may be behind
 
-A crash loses nothing that was answered. A loss of power can lose a second, and a full disk any amount. An older default is still better than none, and an older list misses only a cancellation.
-But an older reading is a wrong one. So a small file names the machine's boot while the store is whole. It is removed when a write fails, which a full disk allows, and says "stopped" after a clean stop.
+A crash loses nothing that was answered. A loss of power can lose a second, and a full disk any amount. We first thought an older default better than none, but [it can undo the stop](bugs/a-servers-old-disk-undoes-the-stop-in-a-dark-area.md).
+An older reading is a wrong one too. So a small file names the machine's boot while the store is whole. It is removed when a write fails, which a full disk allows, and says "stopped" after a clean stop.
 If it says neither that nor this boot, the readings are dropped.
 
 Recalling readings only after a clean stop would have been simpler. But an `optional` input that is missing lifts a feeder's cut as surely as an old one, once the neighbours have posted.

@@ -6,6 +6,10 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** `Meter::of` (`crates/control/utility/src/telemetry/meter.rs`) keeps the point only for an inverter's flows, so the last voltage replaces the other. Yet `lacks_a_twin` (`crates/control/utility/src/telemetry.rs`) counts the points of every kind of meter.
 
-**Fix.** Open.
+**Fix.** An inverter's voltage keeps its point, and the home's is the highest and the lowest of those that are current. Only flows wait for twins (`Meter::adds_up`).
+
+**Cost.** After a client takes new names, its last voltage under the old ones counts for a post and a half.
+
+**Test.** `a_voltage_is_the_highest_of_its_inverters_and_waits_for_none`, and the story.
 
 **Story.** [`one_inverters_voltage_hides_anothers_in_the_same_home`](../../testbed/checks/bugs/tests/readings/one_inverters_voltage_hides_anothers_in_the_same_home.py)

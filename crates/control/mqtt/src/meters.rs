@@ -20,6 +20,8 @@ use crate::refusals::Refusal;
 pub const LONGEST_MESSAGE: usize = 1 << 20;
 /// How many of a sensor's messages from the future are remembered. A broker retains only the last.
 const MOST_FUTURES: usize = 32;
+/// The records of a backlog come closer together than this.
+const BACKLOG_GAP: Duration = Duration::from_secs(5);
 /// A gateway takes lines of 4 MiB.
 const FULL_LINE: usize = 64 << 10;
 
@@ -64,6 +66,8 @@ struct Sensor {
     is_untold: bool,
     /// Digests of readings that were dated in the future. One that comes again when its date has passed is older than it says.
     futures: VecDeque<u64>,
+    /// Until then it is taken to be sending a backlog, whose bad records are no wills.
+    backlog_ends: Duration,
 }
 
 struct Reading {
@@ -134,7 +138,16 @@ impl Meters {
                 let divisors = mapping.divisors(sheet, row).with_context(|| format!("for {device}"))?;
                 let (input, futures) = (self.inputs.len(), VecDeque::new());
                 sensor = Some(SensorId(self.sensors.len()));
-                self.sensors.push(Sensor { device, input, gateway, divisors, newest: None, is_untold: false, futures });
+                self.sensors.push(Sensor {
+                    device,
+                    input,
+                    gateway,
+                    divisors,
+                    newest: None,
+                    is_untold: false,
+                    futures,
+                    backlog_ends: Duration::ZERO,
+                });
             }
             sensors.insert(key, sensor);
         }
@@ -222,11 +235,19 @@ impl Meters {
             }
         }
         let heed = |(id, outcome): (Option<SensorId>, Result<_, _>)| match id {
+            Some(id)
+                if matches!(outcome, Err(Refusal::Repeated)) && now.since_boot < self.sensors[id.0].backlog_ends =>
+            {
+                outcome
+            }
             Some(id) if withdraws[&id] && !is_retained && self.sensors[id.0].withdraw(self.started) => Ok(id),
             _ => outcome,
         };
         let mut outcomes = Vec::from_iter(outcomes.into_iter().map(heed));
-        outcomes.iter().flatten().for_each(|&sensor| self.tell_later(sensor));
+        for &sensor in outcomes.iter().flatten() {
+            self.sensors[sensor.0].backlog_ends = Duration::ZERO;
+            self.tell_later(sensor);
+        }
         outcomes.extend(unconcerned.filter(|_| !is_for_any).map(Err));
         outcomes
     }
@@ -322,6 +343,10 @@ impl Sensor {
         }
         // If the last is now in the future, this machine's clock has been put back, and that one proves nothing.
         if self.newest.as_ref().is_some_and(|last| stamp <= last.stamp && lead_of(last.stamp) <= mapping.clock_error) {
+            let is_older = !is_retained && self.newest.as_ref().is_some_and(|last| stamp < last.stamp);
+            if is_older && (!is_empty(&values) || now.since_boot < self.backlog_ends) {
+                self.backlog_ends = now.since_boot + BACKLOG_GAP;
+            }
             return Err(Refusal::Repeated);
         }
         let age = age_of(stamp).unwrap_or_default() + mapping.clock_error - lead_of(stamp);

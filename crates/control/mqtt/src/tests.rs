@@ -293,6 +293,18 @@ fn a_withdrawal_that_is_heard_live_counts_whatever_its_time() {
 }
 
 #[test]
+fn a_bad_record_in_a_backlog_withdraws_nothing_but_a_will_after_the_next_reading_does() {
+    let mut bench = load(&[&format!("{VOLTAGE}valid.q = 'good'")]).unwrap();
+    let record = |age, quality| json!({"ts": NOON - age, "v": 210, "q": quality});
+    bench.read("m/A1", record(2, "good"));
+    for (age, quality) in [(90, "good"), (80, "bad"), (70, "bad")] {
+        assert_eq!(bench.refusals("m/A1", record(age, quality)), [Refusal::Repeated]);
+    }
+    assert_eq!(bench.read("m/A1", record(1, "good"))[0][2], json!({"pu": 1.05}));
+    assert_eq!(bench.read("m/A1", record(60, "bad"))[0][2], json!({"pu": null}));
+}
+
+#[test]
 fn a_quality_may_be_left_out_only_if_it_is_zero_and_any_other_is_asked_for_by_name() {
     let message = json!({"ts": NOON, "v": 210});
     let mut bench = load(&[&format!("{VOLTAGE}valid.StatusCode = 0\nvalid.fault = false")]).unwrap();

@@ -60,6 +60,8 @@ pub(crate) struct Told {
     last_created: Time,
     /// Whether this client has read any of it.
     is_read: bool,
+    /// It is from a disk that may be old, so the client may since have been told something stricter.
+    is_doubted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -121,7 +123,7 @@ impl Controls {
     }
 
     pub(crate) fn publish(&mut self) {
-        self.is_unkept |= self.told.default.is_none();
+        self.is_unkept |= std::mem::take(&mut self.told.is_doubted) || self.told.default.is_none();
         self.told.default.get_or_insert_default();
         self.is_withheld = false;
     }
@@ -130,9 +132,13 @@ impl Controls {
         self.is_withheld
     }
 
-    /// Whether there is not even an earlier default to repeat.
+    /// Whether there is not even an earlier default that is safe to repeat.
     pub(crate) fn is_unknown(&self) -> bool {
-        self.is_withheld && self.told.default.is_none()
+        self.is_withheld && (self.told.default.is_none() || self.told.is_doubted)
+    }
+
+    pub(crate) fn doubt(&mut self) {
+        self.is_unkept |= !std::mem::replace(&mut self.told.is_doubted, true);
     }
 
     pub(crate) fn is_read(&self) -> bool {
@@ -145,7 +151,8 @@ impl Controls {
 
     /// Gives what is left to a client that loses the device: the default, and controls that its next poll cancels.
     pub(crate) fn part_with_its_client(&mut self) -> Controls {
-        let next = Told { default: self.told.default.clone(), last_created: self.told.last_created, ..Told::default() };
+        let Told { last_created, is_doubted, .. } = self.told;
+        let next = Told { default: self.told.default.clone(), last_created, is_doubted, ..Told::default() };
         (self.polled, self.is_unkept) = (None, true);
         let told = std::mem::replace(&mut self.told, next);
         Controls { is_withheld: told.default.is_none(), ..Controls::withheld(self.device, told) }
@@ -154,7 +161,8 @@ impl Controls {
     /// A client that gets the device back still has what it was told.
     pub(crate) fn take_over(&mut self, former: Controls) {
         let (default, last_created) = (self.told.default.take(), self.told.last_created.max(former.told.last_created));
-        self.told = Told { default: default.or(former.told.default), last_created, granted: Vec::new(), ..former.told };
+        let (default, is_doubted) = (default.or(former.told.default), self.told.is_doubted);
+        self.told = Told { default, last_created, is_doubted, granted: Vec::new(), ..former.told };
     }
 
     pub(crate) fn write(&mut self, output: Output, setpoint: Setpoint) -> Result<(), Refused> {

@@ -239,6 +239,9 @@ pub struct Reading {
     #[serde(skip)]
     pub point: u128,
     pub declared_points: usize,
+    /// It changes whenever a point is declared in its place, or deleted there.
+    #[serde(skip)]
+    pub declarations: u64,
 }
 
 /// Where a meter is, on the side of the grid.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::identity::digest;
 use crate::request::Refusal;
 use crate::xml::{Element, Hex, Parsed, scaled};
 use crate::{Lfdi, Place, Reading, ReadingKind, Time};
@@ -84,6 +85,7 @@ impl Point {
                     declared_phases: 0,
                     point: self.mrid.value,
                     declared_points: 0,
+                    declarations: 0,
                 });
             }
         }
@@ -100,11 +102,10 @@ pub(crate) fn note_declarations(points: &[(Point, Vec<Meter>)], reading: &mut Re
     reading.declared_phases = kinds.fold(0, |all, kind| all | kind.single_phase().unwrap_or(0));
     // Clients name the same measurement in several ways, but for these.
     let sort = |it: ReadingKind| (it.unit, it.single_phase(), it.flow == 19, it.qualifier == 8, it.qualifier == 9);
-    let has_its_like = |(point, meters): &&(Point, Vec<Meter>)| {
-        Place::of(point.role_flags.value as u16) == Place::of(role)
-            && meters.iter().any(|it| sort(it.kind) == sort(own))
-    };
-    reading.declared_points = points.iter().filter(has_its_like).count();
+    let in_its_place = points.iter().filter(|(point, _)| Place::of(point.role_flags.value as u16) == Place::of(role));
+    reading.declarations = in_its_place.clone().fold(0, |all, (point, _)| all ^ digest(&point.mrid.value));
+    reading.declared_points =
+        in_its_place.filter(|(_, meters)| meters.iter().any(|it| sort(it.kind) == sort(own))).count();
 }
 
 impl Posted {

@@ -76,4 +76,12 @@ impl Fleet {
         refused.iter().for_each(|(client, wish)| store.delete(SUBSCRIPTION, wish.topic.href(*client)));
         self.store = store;
     }
+
+    /// The disk may be behind what clients were told. So nothing that was recalled is repeated until its device is [published](Fleet::publish).
+    pub fn doubt_what_was_recalled(&mut self) {
+        for served in self.devices.values_mut().filter(|it| it.controls.is_withheld()) {
+            served.controls.doubt();
+            served.keep_the_controls(&self.store);
+        }
+    }
 }

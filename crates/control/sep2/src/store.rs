@@ -52,7 +52,11 @@ struct Queue {
 
 /// What earlier starts have kept.
 #[derive(Default)]
-pub struct Left(HashMap<String, Vec<String>>);
+pub struct Left {
+    by_kind: HashMap<String, Vec<String>>,
+    /// The start that wrote it last ended with all of it synced.
+    pub was_stopped: bool,
+}
 
 struct Writer {
     database: Connection,
@@ -66,7 +70,7 @@ impl Left {
             let record = serde_json::from_str(text);
             record.inspect_err(|error| tracing::error!(kind, %error, "a record of {DATABASE} cannot be read")).ok()
         };
-        self.0.remove(kind).unwrap_or_default().iter().filter_map(read).collect()
+        self.by_kind.remove(kind).unwrap_or_default().iter().filter_map(read).collect()
     }
 }
 
@@ -76,7 +80,9 @@ impl Store {
     /// A server that cannot keep anything still serves, as one with an empty disk does.
     pub fn open(folder: &Path, only_the_newest: &str) -> (Store, Left) {
         let (file, seal) = (folder.join(DATABASE), folder.join(SEAL));
-        let was_whole = fs::read_to_string(&seal).is_ok_and(|it| it == STOPPED || Some(it) == this_boot());
+        let sealed = fs::read_to_string(&seal).ok();
+        let was_stopped = sealed.as_deref() == Some(STOPPED);
+        let was_whole = was_stopped || sealed.is_some() && sealed == this_boot();
         let doubted = (!was_whole).then_some(only_the_newest);
         let opened = read(&file, doubted).or_else(|error| match error.sqlite_error_code() {
             Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) => {
@@ -98,7 +104,7 @@ impl Store {
         writer.seal(this_boot());
         let own = shared.clone();
         std::thread::Builder::new().name("store".into()).spawn(move || writer.run(&own)).expect("a thread can start");
-        (Store(Some(shared)), Left(by_kind))
+        (Store(Some(shared)), Left { by_kind, was_stopped })
     }
 
     /// It never waits for the disk.

@@ -11,6 +11,7 @@
 //! Clients and gateways have threads apart, so that no flood of handshakes makes a gateway late. `tenure` says whether this process
 //! is still the cluster's server.
 
+mod bookmark;
 mod config;
 mod declared;
 mod directory;

@@ -14,6 +14,7 @@ use poletop_operator::api::{FactRow, Record};
 use poletop_operator::{Change, Client, Outcome};
 use poletop_sep2::{Enrolment, Left, Lfdi, Unsaved};
 
+use crate::bookmark::Bookmark;
 use crate::config::Registration;
 use crate::declared::Declared;
 use crate::directory::{Directory, Enrolled};
@@ -42,6 +43,7 @@ pub struct Registrar {
     shared: Arc<Shared>,
     client: Client,
     seat: Seat,
+    bookmark: Bookmark,
     /// It has followed every change up to this one, but for what is `stale`.
     revision: u64,
     stale: Stale,
@@ -78,6 +80,7 @@ impl Registrar {
         let mut enrolled = HashMap::from_iter(left.take::<(Lfdi, Enrolled)>(ENROLLED));
         enrolled.retain(|&device, _| shared.server.fleet().device(device).is_some());
         Registrar {
+            bookmark: Bookmark::new(shared.store.clone(), &mut left),
             shared,
             client,
             seat,
@@ -173,6 +176,7 @@ impl Registrar {
             *locked(&self.shared.declared) = Arc::new(Declared::by(self.client.programs()?));
             self.stale.programs = false;
         }
+        self.bookmark.note_revision(last);
         self.save_again();
         Ok(())
     }
@@ -200,7 +204,11 @@ impl Registrar {
         let facts = self.client.facts()?;
         let rows = |fact: &'static str| facts.facts.iter().filter(move |it| it.relation == fact);
         let saved = rows(seat::FACT).find_map(|it| Claim::of(&it.row));
+        if self.bookmark.finds_the_disk_behind(saved.as_ref().map(Claim::row).as_ref(), self.revision) {
+            self.shared.server.fleet().doubt_what_was_recalled();
+        }
         if let Some(claim) = self.seat.answer(saved.as_ref())? {
+            self.bookmark.note_claim(claim.row());
             self.has_a_predecessor |= saved.is_some();
             let (relation, based_on) = (seat::FACT.to_owned(), Some(facts.revision));
             self.save(Change::Put { relation, row: claim.row(), for_s: None, based_on })?;

@@ -19,8 +19,9 @@ use crate::driver::Moment;
 
 const SITE: &str = "site";
 pub const RATING: &str = "rating";
-/// A flow of so many kW is more than an inverter takes as it stands by.
+/// A flow of so many kW, and of such a part of its size, is more than an inverter takes as it stands by.
 const SIGNIFICANT_KW: f64 = 0.2;
+const SIGNIFICANT_PART: f64 = 0.01;
 /// In per unit.
 const CREDIBLE: std::ops::Range<f64> = 0.7..1.5;
 
@@ -99,6 +100,10 @@ struct Measured {
     is_repeated: bool,
     declared_phases: u8,
     declared_points: usize,
+    /// As when its point was last posted.
+    declarations: u64,
+    /// A client that restarts may declare its points anew. So one that has not been posted since a twin was declared is that twin.
+    is_renamed: bool,
     /// The other direction has a register of its own, which was posted for about the same time.
     is_paired: bool,
 }
@@ -118,7 +123,8 @@ impl Telemetry {
             let outcome = meter_and_start(reading, row, moment);
             self.note_outcome(Source::Meter(reading.role_flags, reading.kind), outcome.err(), moment.time());
             let Ok((meter, start)) = outcome else { continue };
-            let &Reading { value, declared_phases, declared_points, .. } = reading;
+            let &Reading { value, declared_phases, declared_points, declarations, .. } = reading;
+            self.follow_renamings(meter, declarations);
             let first = self.measured.iter().find(|it| it.meter == meter).map_or(start, |it| it.first);
             let (value, is_repeated) = (value.to_f64(), first < start && known.contains(&meter));
             let mut new = Measured {
@@ -129,6 +135,8 @@ impl Telemetry {
                 is_repeated,
                 declared_phases,
                 declared_points,
+                declarations,
+                is_renamed: false,
                 is_paired: false,
             };
             for other in self.measured.iter_mut().filter(|it| it.meter.is_beside(meter)) {
@@ -155,6 +163,18 @@ impl Telemetry {
             self.set("frequency", &[hertz.value], hertz.start, row, moment);
         }
         self.find_trouble(row, moment.time());
+    }
+
+    /// It goes by the order of posts, which no client's clock can upset.
+    fn follow_renamings(&mut self, posted: Meter, declarations: u64) {
+        let is_new = self.measured.iter().all(|it| it.meter != posted);
+        for old in self.measured.iter_mut().filter(|it| it.meter.adds_up() && !posted.is_of_the_site) {
+            if old.meter.point == posted.point {
+                (old.declarations, old.is_renamed) = (declarations, false);
+            } else if is_new && old.meter.is_twin_of(posted) && old.declarations != declarations {
+                old.is_renamed = true;
+            }
+        }
     }
 
     /// Those that were posted longest ago are taken to be the ones that are declared no more.
@@ -195,12 +215,17 @@ impl Telemetry {
     /// Clients differ. Unless the grid model says, the way that the power of a device that only generates has gone is out.
     fn is_forward_out(&self, row: &Sep2Row) -> Option<bool> {
         let (least, most) = self.extremes;
-        let has_shown_it = !self.can_take_power_in() && most.max(-least) >= SIGNIFICANT_KW;
+        let has_shown_it = !self.can_take_power_in() && most.max(-least) >= self.significant_kw();
         row.is_forward_out.or(has_shown_it.then_some(most > -least))
     }
 
     fn can_take_power_in(&self) -> bool {
-        self.has_storage || self.extremes.1.min(-self.extremes.0) >= SIGNIFICANT_KW
+        self.has_storage || self.extremes.1.min(-self.extremes.0) >= self.significant_kw()
+    }
+
+    fn significant_kw(&self) -> f64 {
+        let size = self.extremes.1.max(-self.extremes.0).max(self.rated_kw().map_or(0.0, Number::to_f64));
+        SIGNIFICANT_KW.max(SIGNIFICANT_PART * size)
     }
 
     pub fn to_store(&self) -> Vec<Stored> {
@@ -237,12 +262,13 @@ impl Telemetry {
     ) -> Vec<Measured> {
         let mut all = Vec::from_iter(self.measured.iter().copied().filter(|it| is_wanted(it.meter)));
         let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
-        let silent = Vec::from_iter(all.iter().copied().filter(|it| it.start < oldest && !self.is_renamed(it, row)));
-        all.retain(|it| it.start >= oldest && !self.is_renamed(it, row));
+        let silent = Vec::from_iter(all.iter().copied().filter(|it| it.start < oldest && !it.is_renamed));
+        all.retain(|it| it.start >= oldest && !it.is_renamed);
         let has_others = all.iter().any(|it| !it.meter.is_a_maximum);
         all.retain(|it| !(has_others && it.meter.is_a_maximum));
         let is_missed = |gone: &Measured| {
-            all.iter().any(|it| it.meter.is_twin_of(gone.meter))
+            gone.meter.adds_up()
+                && all.iter().any(|it| it.meter.is_twin_of(gone.meter))
                 && all.iter().all(|it| it.meter.point != gone.meter.point)
         };
         if silent.iter().any(is_missed) || all.iter().any(|it| self.lacks_a_twin(it) && it.first >= oldest) {
@@ -256,16 +282,10 @@ impl Telemetry {
         all.iter().filter(is_whole).copied().collect()
     }
 
-    /// A client that restarts may declare its points anew. So one that has not been posted since a twin began is that twin.
-    fn is_renamed(&self, old: &Measured, row: &Sep2Row) -> bool {
-        let of_its_point = self.measured.iter().filter(|it| it.meter.point == old.meter.point);
-        let silent_from = of_its_point.map(|it| it.start).fold(old.start, Time::max) + i64::from(row.post_s / 2);
-        self.measured.iter().any(|new| new.meter.is_twin_of(old.meter) && new.first > silent_from)
-    }
-
     /// Whether one has been declared, and never posted.
     fn lacks_a_twin(&self, of: &Measured) -> bool {
-        1 + self.measured.iter().filter(|it| it.meter.is_twin_of(of.meter)).count() < of.declared_points
+        of.meter.adds_up()
+            && 1 + self.measured.iter().filter(|it| it.meter.is_twin_of(of.meter)).count() < of.declared_points
     }
 
     /// A repeat, or an older one, changes nothing.
@@ -320,7 +340,7 @@ impl Telemetry {
         let mut meters = self.current_but_for(|it| self.never_posted(it) & dead, is_wanted, row);
         // It may yet prove to be a second inverter.
         let oldest = newest(&meters)? - i64::from(row.post_s) * 3 / 2;
-        let was_just_renamed = |it: &Measured| is_wanted(it.meter) && it.start >= oldest && self.is_renamed(it, row);
+        let was_just_renamed = |it: &Measured| is_wanted(it.meter) && it.start >= oldest && it.is_renamed;
         if self.measured.iter().any(was_just_renamed) || meters.iter().any(|it| self.lacks_a_twin(it)) {
             return None;
         }
@@ -404,7 +424,8 @@ fn total(measured: &[Measured]) -> Option<(f64, Time)> {
 /// voltage is no reading. Each meter's voltages to neutral are best, and then those between lines.
 fn per_unit(volts: &[Measured], nominal_v: f64) -> Option<(Vec<f64>, Time)> {
     let rank = |it: &Measured| (it.meter.single_phase() != 0, it.meter.is_between_lines());
-    let is_best = |of: &&Measured| volts.iter().all(|it| !it.meter.is_beside(of.meter) || rank(it) <= rank(of));
+    let place = |it: &Measured| (it.meter.is_of_the_site, it.meter.point);
+    let is_best = |of: &&Measured| volts.iter().all(|it| place(it) != place(of) || rank(it) <= rank(of));
     let pu = |it: &Measured| it.value / nominal_v / if it.meter.is_between_lines() { 3_f64.sqrt() } else { 1.0 };
     let live = volts.iter().filter(is_best).filter(|it| pu(it) >= 0.1);
     let highest = live.clone().map(pu).reduce(f64::max).filter(|pu| CREDIBLE.contains(pu))?;

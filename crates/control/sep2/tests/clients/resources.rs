@@ -119,6 +119,8 @@ fn readings_are_reported_with_their_kind_scale_and_time() {
     let post = sound_body(lfdi, "/mup/01");
     assert_eq!(client.ask("POST", &point, &post).status, 201);
     let kind = ReadingKind { unit: 29, qualifier: 2, phase: 0, flow: 0, accumulation: 0 };
+    let reports = Vec::from_iter(rig.reports.try_iter());
+    let Report::Readings(readings) = &reports[0].1 else { panic!("{reports:?}") };
     let volts = Reading {
         role_flags: 3,
         kind,
@@ -130,8 +132,9 @@ fn readings_are_reported_with_their_kind_scale_and_time() {
         has_no_period: false,
         point: 1,
         declared_points: 1,
+        declarations: readings[0].declarations,
     };
-    assert_eq!(Vec::from_iter(rig.reports.try_iter()), [(lfdi, Report::Readings(vec![volts]))]);
+    assert_eq!(reports, [(lfdi, Report::Readings(vec![volts]))]);
 
     let undeclared = post.replace("<mRID>02", "<mRID>03");
     let half_sound = format!("<MirrorMeterReadingList {NS}>{post}{undeclared}</MirrorMeterReadingList>");

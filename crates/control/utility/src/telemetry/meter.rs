@@ -29,7 +29,7 @@ pub struct Meter {
     pub phase: u8,
     pub is_reverse: bool,
     pub is_a_maximum: bool,
-    /// For the flows of a device's own inverters, which add up: the point that has it. Otherwise 0.
+    /// For the flows and voltages of a device's own inverters: the point that has it. Otherwise 0.
     pub point: u128,
 }
 
@@ -77,8 +77,13 @@ impl Meter {
         if reading.quality_flags.unwrap_or(0) & NOT_MEASURED != 0 {
             return Err("by their `qualityFlags`, some of its readings are estimated or questionable".into());
         }
-        let point = if place == Place::Device && is_a_flow { reading.point } else { 0 };
+        let point = if place == Place::Device && kind.unit != HERTZ { reading.point } else { 0 };
         Ok(Meter { unit: kind.unit, is_of_the_site: place == Place::Site, phase, is_reverse, is_a_maximum, point })
+    }
+
+    /// Whether it is a part of a total, which needs each of its twins.
+    pub fn adds_up(self) -> bool {
+        !self.is_of_the_site && [WATTS, VARS].contains(&self.unit)
     }
 
     pub fn is_between_lines(self) -> bool {

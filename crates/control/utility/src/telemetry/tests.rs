@@ -37,6 +37,7 @@ fn reading(role_flags: u16, (unit, phase, flow): (u8, u8, u8), value: i64, age_s
         declared_phases: 0,
         point: 1,
         declared_points: 1,
+        declarations: 0,
     }
 }
 
@@ -184,7 +185,8 @@ fn a_maximum_bounds_only_the_flow_in_its_own_direction() {
 }
 
 fn of_point(point: u128, declared_points: usize, watts: i64, age_s: i64) -> Reading {
-    Reading { point, declared_points, ..reading(INVERTER, (WATTS, 0, REVERSE), watts, age_s) }
+    let declarations = declared_points as u64;
+    Reading { point, declared_points, declarations, ..reading(INVERTER, (WATTS, 0, REVERSE), watts, age_s) }
 }
 
 #[test]
@@ -204,6 +206,34 @@ fn a_point_that_is_declared_anew_is_not_a_second_inverter() {
     assert_eq!([2, 3].map(|count| flow("", &posts[..count], Output::GenerationLimit)), [None, Some((0.0, 300))]);
     let after_a_delete = [posts[0], of_point(2, 1, 3_000, 900)];
     assert_eq!(flow("", &after_a_delete, Output::GenerationLimit), Some((3.0, 900)));
+}
+
+#[test]
+fn a_point_is_renamed_however_soon_and_is_a_second_inverter_once_it_is_posted_again() {
+    let posts = [of_point(1, 1, 4_000, 302), of_point(2, 2, 3_000, 300), of_point(1, 2, 4_000, 2)];
+    assert_eq!([2, 3].map(|count| sample(&hear("", &posts[..count]), POWER).unwrap().0[0]), [3.0, 7.0]);
+    assert_eq!(flow("", &posts[..2], Output::GenerationLimit), None);
+}
+
+#[test]
+fn only_an_inverters_flow_waits_for_a_declared_point() {
+    let site = Reading { role_flags: METER, ..of_point(2, 2, 0, 0) };
+    assert_eq!(flow("", &[site], Output::ExportLimit), Some((0.0, 0)));
+    assert_eq!(flow("", &[of_point(2, 2, 0, 0)], Output::ExportLimit), None);
+}
+
+#[test]
+fn a_voltage_is_the_highest_of_its_inverters_and_waits_for_none() {
+    let of =
+        |point, phase, volts| Reading { point, declared_points: 2, ..reading(INVERTER, (VOLTS, phase, 0), volts, 0) };
+    let posts = [of(1, 0, 220), of(2, 0, 200), of(2, 129, 200)];
+    assert_eq!([1, 2, 3].map(|count| sample(&hear("", &posts[..count]), VOLTAGE).unwrap().0[0]), [1.1; 3]);
+}
+
+#[test]
+fn a_large_inverters_standby_draw_shows_no_battery() {
+    let posts = [(2_000, 900), (-250, 600), (80_000, 300)].map(|(watts, age_s)| of_point(1, 1, watts, age_s));
+    assert_eq!(sample(&hear("", &posts), POWER), Some((vec![80.0], 305)));
 }
 
 #[test]
