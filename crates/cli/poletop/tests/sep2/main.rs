@@ -115,7 +115,8 @@ fn a_server_that_is_started_again_goes_on_from_the_last_readings() {
         rig.wait_for("sep2");
         home = home.at(rig.serve("sep2").unwrap());
         let first = eventually(|| home.running());
-        assert!(first.export_w <= export_w || first.mrid == before.mrid, "a new control rests on the older reading");
+        let is_right = if signal == Signal::SIGTERM { first.export_w == export_w } else { first.export_w <= export_w };
+        assert!(is_right || first.mrid == before.mrid, "a new control rests on the older reading");
         home.wait_for(export_w);
     }
 }
@@ -321,6 +322,7 @@ fn an_aggregator_has_the_devices_that_the_grid_model_gives_it() {
         assert!(of(&other, h2).get("fsa").is_some(), "a client that cannot find its device forgets its default");
         rig.says("facts sep2_registered").contains(&h2.to_string()).then_some(())
     });
+    assert!(of(&other, h2).get("fsa").is_some());
 }
 
 #[test]

@@ -293,7 +293,7 @@ fn a_gateway_on_a_long_link_has_time_to_reply_to_a_second_call() {
         rig.wait(TICK / 20);
     }
     rig.wait(rig.out.hop);
-    assert!(!rig.takes_one_for_dead());
+    assert_eq!((rig.missing(), rig.host.lacks_the_living()), (None, false));
     rig.wait(TICK);
     assert!(rig.takes_one_for_dead());
 }
@@ -310,7 +310,7 @@ fn a_gateway_that_misses_its_calls_is_not_dead_while_it_is_heard_under_another_p
             }
             rig.wait(TICK);
         }
-        assert_eq!(rig.takes_one_for_dead(), !is_heard);
+        assert_eq!((rig.missing(), rig.host.lacks_the_living()), (Some(1), is_heard));
     }
 }
 
