@@ -119,12 +119,10 @@ impl Plant {
         self.field.start_in_turn(self.next_tick, gap, &order, configure);
     }
 
-    /// As [`advance`](Plant::advance), for a driver with a real clock. Each thing is still done at the time when it was
-    /// due, but gateways are told how late that is, and hold back as overloaded ones do. They are later still by the
-    /// `backlog` in their sockets.
-    pub(crate) fn catch_up(&mut self, now: Time, backlog: Duration) {
-        self.field.real_time = now + backlog;
-        self.advance(now);
+    /// For a driver with a real clock. Each thing is still done at the time when it was due, but gateways are told how
+    /// late that is, and hold back as overloaded ones do.
+    pub(crate) fn set_real_time(&mut self, now: Time) {
+        self.field.real_time = now;
     }
 
     /// The controllers that have been added to the grid since the plant started, each with the row that stands for it.

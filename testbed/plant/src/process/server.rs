@@ -1,6 +1,6 @@
 //! Drives a [`Plant`] with sockets and the clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::{Duration, Instant, SystemTime};
@@ -18,6 +18,8 @@ const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
 /// With more gateways than this, several datagrams come in most ticks. The plant then sleeps from tick to tick, since waking
 /// for each costs both ends more than the datagram. That makes each link slower by up to a tick.
 const MOST_GATEWAYS_WOKEN_FOR: usize = 400;
+/// A late plant reads and sends this often while it catches up. A longer silence would pass for a failure.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 
 pub struct Server {
     plant: Plant,
@@ -27,6 +29,8 @@ pub struct Server {
     /// How many of the plant's the sockets have been told of.
     newcomers: usize,
     clock: Clock,
+    /// The datagrams that have been read, and that the plant's time has yet to reach: when, for which gateway, and from which row.
+    arrivals: VecDeque<(Time, usize, usize, Vec<u8>)>,
     /// The datagrams of every tick before this have gone to the kernel.
     sent_until: Time,
     lag: Lag,
@@ -62,6 +66,7 @@ impl Server {
             plant,
             newcomers: 0,
             clock: Clock::from(SystemTime::now()),
+            arrivals: VecDeque::new(),
             sent_until: Time(0),
             lag: Lag::default(),
         })
@@ -89,9 +94,10 @@ impl Server {
             match commands.try_recv() {
                 Ok(command) => self.obey(command)?,
                 Err(TryRecvError::Disconnected) => return Ok(None),
-                Err(TryRecvError::Empty) if self.clock.now() == self.clock.end => break,
+                Err(TryRecvError::Empty) if self.sent_until > self.clock.end => break,
                 Err(TryRecvError::Empty) => {
                     self.receive()?;
+                    self.catch_up(self.clock.now(), LONGEST_TURN);
                     self.send()?;
                 }
             }
@@ -107,7 +113,7 @@ impl Server {
 
     fn obey(&mut self, command: Command) -> Result<()> {
         let now = self.clock.now();
-        self.plant.catch_up(now, self.sockets.backlog());
+        self.catch_up(now, Duration::MAX);
         match command {
             Command::Start { .. } => bail!("the plant has already started"),
             Command::Begin { zero } => self.plant.begin(zero),
@@ -126,25 +132,38 @@ impl Server {
 
     /// Waits only until the plant has something to do.
     fn receive(&mut self) -> Result<()> {
-        let Server { plant, sockets, clock, .. } = self;
-        let (backlog, mut patience) = (sockets.backlog(), plant.next_time() - clock.now());
-        if plant.gateways().len() > MOST_GATEWAYS_WOKEN_FOR && backlog.is_zero() {
+        let Server { plant, sockets, clock, arrivals, .. } = self;
+        let mut patience = plant.next_time() - clock.now();
+        if plant.gateways().len() > MOST_GATEWAYS_WOKEN_FOR {
             std::thread::sleep(plant.next_tick() - clock.now());
             patience = Duration::ZERO;
         }
         // The clock is read after the bytes, so that an answer is never taken to have come sooner than it did.
         sockets.receive(patience, |gateway, controller, bytes| {
-            let now = clock.now();
-            plant.catch_up(now, backlog);
             // One that comes after the end would show its gateway that the clock has stood still.
-            if now < clock.end {
-                plant.handle_datagram(now, gateway, controller, bytes.to_vec());
-            }
+            let now = Some(clock.now()).filter(|&now| now < clock.end);
+            arrivals.extend(now.map(|now| (now, gateway, controller, bytes.to_vec())));
         })
     }
 
+    /// Does what is due by `now`, tick by tick, until that has taken the `longest` time. Each datagram takes its turn
+    /// among the ticks, so none waits for longer than the plant is late.
+    fn catch_up(&mut self, now: Time, longest: Duration) {
+        let began = Instant::now();
+        self.plant.set_real_time(now);
+        loop {
+            let until = self.plant.next_tick().min(now);
+            while let Some((came, gateway, row, bytes)) = self.arrivals.pop_front_if(|it| it.0 <= until) {
+                self.plant.handle_datagram(came, gateway, row, bytes);
+            }
+            self.plant.advance(until);
+            if until == now || began.elapsed() >= longest {
+                return;
+            }
+        }
+    }
+
     fn send(&mut self) -> Result<()> {
-        self.plant.catch_up(self.clock.now(), self.sockets.backlog());
         let next_tick = self.plant.next_tick();
         for (row, contact) in &self.plant.newcomers()[self.newcomers..] {
             self.sockets.add_controller(*row, &contact.address);

@@ -1,11 +1,10 @@
 //! The gateways' UDP sockets: one for each, as in the field, so that a controller sees every gateway as a separate peer.
 
-use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mio::net::UdpSocket;
@@ -16,8 +15,6 @@ use rustc_hash::FxHashMap;
 const BUFFER_BYTES: usize = 2_048;
 /// A socket gives up this many datagrams in one turn, so that a flood at one gateway delays no other.
 const MOST_IN_A_TURN: usize = 32;
-/// Nothing is sent while the plant reads, so it stops after this long. A longer silence would pass for a failure.
-const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// Sending is half of a plant's work, since on loopback it also wakes the receiver. A feeder cannot be split between
 /// shards, so a plant has a thread to send for each so many gateways.
 const GATEWAYS_FOR_A_SENDER: usize = 400;
@@ -39,10 +36,8 @@ pub struct Sockets {
     /// By row of `controller.csv`.
     controllers: FxHashMap<usize, SocketAddr>,
     rows: FxHashMap<SocketAddr, usize>,
-    /// The gateways that may have something to read, each with when it began to wait, earliest first.
-    unread: VecDeque<(usize, Instant)>,
-    /// By gateway: whether it is among those.
-    is_unread: Vec<bool>,
+    /// The gateways that had more to read than one turn takes.
+    unread: Vec<usize>,
 }
 
 impl Sockets {
@@ -66,9 +61,9 @@ impl Sockets {
         };
         let senders = (0..gateways / GATEWAYS_FOR_A_SENDER).map(start_sender).collect();
         let rows = controllers.iter().copied().zip(0..).collect();
-        let (events, controllers) = (Events::with_capacity(1_024), controllers.iter().copied().enumerate().collect());
-        let (unread, is_unread) = (VecDeque::new(), vec![false; gateways]);
-        Ok(Sockets { poll, events, sockets, senders, controllers, rows, unread, is_unread })
+        let (events, controllers) =
+            (Events::with_capacity(gateways + 1), controllers.iter().copied().enumerate().collect());
+        Ok(Sockets { poll, events, sockets, senders, controllers, rows, unread: Vec::new() })
     }
 
     /// One whose name cannot be looked up stays out of reach.
@@ -84,30 +79,19 @@ impl Sockets {
         Ok(self.sockets.iter().map(UdpSocket::local_addr).collect::<Result<_, _>>()?)
     }
 
-    /// Waits for datagrams, for `timeout` at most, and hands over each with its gateway and its controller's row. One
-    /// from any other address is dropped.
+    /// Waits for datagrams, for `timeout` at most, and hands over those of every socket, each with its gateway and its
+    /// controller's row. One from any other address is dropped.
     pub fn receive(&mut self, timeout: Duration, mut deliver: impl FnMut(usize, usize, &[u8])) -> Result<()> {
-        match self.poll.poll(&mut self.events, Some(if self.unread.is_empty() { timeout } else { Duration::ZERO })) {
+        let mut ready = std::mem::take(&mut self.unread);
+        match self.poll.poll(&mut self.events, Some(if ready.is_empty() { timeout } else { Duration::ZERO })) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
-            _ => {
-                let ready = self.events.iter().map(|event| event.token().0);
-                let new = ready.filter(|&gateway| !std::mem::replace(&mut self.is_unread[gateway], true));
-                self.unread.extend(new.zip(std::iter::repeat(Instant::now())));
-            }
+            _ => ready.extend(self.events.iter().map(|event| event.token().0)),
         }
-        let began = Instant::now();
-        while began.elapsed() < LONGEST_TURN
-            && let Some((gateway, _)) = self.unread.pop_front()
-        {
-            self.is_unread[gateway] = self.read(gateway, &mut deliver);
-            self.unread.extend(self.is_unread[gateway].then(|| (gateway, Instant::now())));
-        }
+        ready.sort_unstable();
+        ready.dedup();
+        ready.retain(|&gateway| self.read(gateway, &mut deliver));
+        self.unread = ready;
         Ok(())
-    }
-
-    /// How long a datagram has been waiting to be read.
-    pub fn backlog(&self) -> Duration {
-        self.unread.front().map_or(Duration::ZERO, |(_, since)| since.elapsed())
     }
 
     /// Says whether the socket may have more.
@@ -153,21 +137,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_plant_reads_its_gateways_in_turn_and_can_send_in_between() {
+    fn a_slow_plant_reads_every_gateway_in_each_turn_and_a_flood_in_several() {
         let controller = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let address = controller.local_addr().unwrap();
         let mut sockets = Sockets::bind(address.ip(), 3, &[address]).unwrap();
-        sockets.addresses().unwrap().into_iter().for_each(|gateway| _ = controller.send_to(&[0], gateway).unwrap());
-        let mut heard = Vec::new();
-        while heard.len() < 3 {
-            let before = heard.len();
-            let slowly = |gateway, _, _: &[u8]| {
-                heard.push(gateway);
-                std::thread::sleep(LONGEST_TURN);
+        for (gateway, count) in sockets.addresses().unwrap().into_iter().zip([MOST_IN_A_TURN + 1, 1, 1]) {
+            (0..count).for_each(|_| _ = controller.send_to(&[0], gateway).unwrap());
+        }
+        // Loopback may deliver a moment after the call.
+        std::thread::sleep(Duration::from_millis(200));
+        for expected in [[MOST_IN_A_TURN, 1, 1], [1, 0, 0]] {
+            let mut heard = [0; 3];
+            let slowly = |gateway: usize, _, _: &[u8]| {
+                heard[gateway] += 1;
+                std::thread::sleep(Duration::from_millis(3));
             };
             sockets.receive(Duration::from_secs(1), slowly).unwrap();
-            assert!(heard.len() <= before + 1);
+            assert_eq!(heard, expected);
         }
-        assert_eq!(sockets.backlog(), Duration::ZERO);
     }
 }
