@@ -35,8 +35,8 @@ class Api:
         self.addresses, self.at = re.findall(r'address = "(.*):(\d+)"', profile.read_text()), 0
         self.link: http.client.HTTPSConnection | None = None
 
-    def change(self, change: Change, seconds: float = 60) -> tuple[int, Any]:
-        name, end = uuid.uuid4().hex[:12], now() + seconds
+    def change(self, change: Change, seconds: float = 60, name: str = "") -> tuple[int, Any]:
+        name, end = name or uuid.uuid4().hex[:12], now() + seconds
         statement = json.dumps([name, change], separators=(",", ":"), ensure_ascii=False).encode()
         signature = self.key.sign(blake3(statement, derive_key_context="poletop 1 change").digest()) + self.certificate
         body = json.dumps({"id": name, "change": change, "signature": signature.hex()}).encode()

@@ -1,0 +1,1 @@
+"""The check `stops`: random commands amid faults, judged by what the equipment held."""
