@@ -68,6 +68,8 @@ struct Sensor {
     futures: VecDeque<u64>,
     /// Until then it is taken to be sending a backlog, whose bad records are no wills.
     backlog_ends: Duration,
+    /// How old its last live message was. Of a local time's two meanings, the one that leaves it about as late is taken.
+    delay: Duration,
 }
 
 struct Reading {
@@ -147,6 +149,7 @@ impl Meters {
                     is_untold: false,
                     futures,
                     backlog_ends: Duration::ZERO,
+                    delay: Duration::ZERO,
                 });
             }
             sensors.insert(key, sensor);
@@ -245,7 +248,6 @@ impl Meters {
         };
         let mut outcomes = Vec::from_iter(outcomes.into_iter().map(heed));
         for &sensor in outcomes.iter().flatten() {
-            self.sensors[sensor.0].backlog_ends = Duration::ZERO;
             self.tell_later(sensor);
         }
         outcomes.extend(unconcerned.filter(|_| !is_for_any).map(Err));
@@ -326,7 +328,9 @@ impl Sensor {
         }
         // A front end whose meter has died may repeat its last message until the clocks show that time again.
         let is_the_last = self.newest.as_ref().is_some_and(|last| last.stamp == earlier && last.values == values);
-        let stamp = if is_the_last || lead_of(later) > mapping.clock_error { earlier } else { later };
+        let surprise = |stamp| age_of(stamp).unwrap_or_default().abs_diff(self.delay);
+        let is_the_earlier = is_the_last || lead_of(later) > mapping.clock_error || surprise(earlier) < surprise(later);
+        let stamp = if is_the_earlier { earlier } else { later };
         if lead_of(stamp) > mapping.clock_error {
             self.futures.truncate(MOST_FUTURES - 1);
             self.futures.push_front(digest(stamp, &values));
@@ -348,6 +352,9 @@ impl Sensor {
                 self.backlog_ends = now.since_boot + BACKLOG_GAP;
             }
             return Err(Refusal::Repeated);
+        }
+        if !is_retained && !is_empty(&values) {
+            self.delay = age_of(stamp).unwrap_or_default();
         }
         let age = age_of(stamp).unwrap_or_default() + mapping.clock_error - lead_of(stamp);
         // A withdrawal needs no witness. The gateway may have a reading from an earlier driver, and keeps whichever is later.

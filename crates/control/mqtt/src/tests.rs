@@ -267,6 +267,17 @@ fn a_local_time_that_comes_twice_is_the_latest_that_has_come() {
 }
 
 #[test]
+fn a_logger_that_is_an_hour_late_stays_so_in_the_hour_that_comes_twice() {
+    let change = "2027-11-07T07:00Z".parse::<Timestamp>().unwrap().as_second() - NOON;
+    let mut bench = load(&[&format!("{VOLTAGE}time_zone = 'America/Chicago'")]).unwrap();
+    for (second, time) in [(-599, "00:50"), (1, "01:00"), (1_801, "01:30"), (3_601, "01:00")] {
+        bench.1 = change + second;
+        let message = json!({"ts": format!("2027-11-07T{time}"), "v": 200 + second / 600});
+        assert_eq!(bench.read("m/A1", message)[0][1], 3_601.0, "{time}");
+    }
+}
+
+#[test]
 fn a_withdrawal_that_is_heard_live_counts_whatever_its_time() {
     let input = format!("{VOLTAGE}valid.q = 'good'\neach = 'list'");
     let good = |time| json!({"q": "good", "list": [{"ts": time, "v": 210}]});
@@ -293,7 +304,7 @@ fn a_withdrawal_that_is_heard_live_counts_whatever_its_time() {
 }
 
 #[test]
-fn a_bad_record_in_a_backlog_withdraws_nothing_but_a_will_after_the_next_reading_does() {
+fn a_bad_record_in_a_backlog_withdraws_nothing_even_after_a_live_reading_but_a_later_will_does() {
     let mut bench = load(&[&format!("{VOLTAGE}valid.q = 'good'")]).unwrap();
     let record = |age, quality| json!({"ts": NOON - age, "v": 210, "q": quality});
     bench.read("m/A1", record(2, "good"));
@@ -301,6 +312,8 @@ fn a_bad_record_in_a_backlog_withdraws_nothing_but_a_will_after_the_next_reading
         assert_eq!(bench.refusals("m/A1", record(age, quality)), [Refusal::Repeated]);
     }
     assert_eq!(bench.read("m/A1", record(1, "good"))[0][2], json!({"pu": 1.05}));
+    assert_eq!(bench.refusals("m/A1", record(60, "bad")), [Refusal::Repeated]);
+    bench.1 += 6;
     assert_eq!(bench.read("m/A1", record(60, "bad"))[0][2], json!({"pu": null}));
 }
 
