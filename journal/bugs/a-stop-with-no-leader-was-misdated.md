@@ -12,4 +12,9 @@
 
 **Cost.** Five messages a second to each other keeper, for each such stop.
 
+## A keeper led before it was told
+
+The story then failed in the full tests, and in 5 of 44 more runs. A restarted keeper can lead within 50 ms, and the line was sent every 200. Now it also goes ahead of each answer to a keeper that seeks a leader, and the story passed in 48 runs of 48.
+A test on the keepers' bench passed without that, so it was not kept.
+
 **What is left.** If every keeper that knew of it restarts first, the stop is still dated when it is found.

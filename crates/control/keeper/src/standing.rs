@@ -184,6 +184,7 @@ impl Keeper {
         let last = &mut peer.answered[usize::from(peer.was_relayed)];
         if last.as_ref().is_none_or(|(at, last)| *last != answered || self.now - *at >= ASK_EVERY / 2) {
             *last = Some((self.now, answered));
+            self.tell_of_own_stops(from);
             self.report_to(from, Some(question));
         }
     }

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_controller::Instant;
+use poletop_plan::NodeId;
 use poletop_plan::directive::Subject;
 
 use crate::standing::SILENCE;
 use crate::wire::Body;
 use crate::{Keeper, Record};
 
-/// Shorter than any election.
 const TELL_EVERY: Duration = Duration::from_millis(200);
 /// Any more are saved without their lines.
 const MOST: usize = 8;
@@ -61,10 +61,16 @@ impl Keeper {
             return;
         }
         *told = Some(self.now);
-        let lines = Vec::from_iter(own.values().cloned());
         let keepers = self.ledger().content.keepers.iter().map(|keeper| keeper.id());
         for keeper in Vec::from_iter(keepers.filter(|&keeper| keeper != self.me)) {
-            lines.iter().for_each(|line| self.send(keeper, Body::UnsavedStop(line.clone())));
+            self.tell_of_own_stops(keeper);
+        }
+    }
+
+    /// A keeper that has just started may be leading within a few round trips, so it is told as soon as it asks anything.
+    pub(crate) fn tell_of_own_stops(&mut self, keeper: NodeId) {
+        for line in Vec::from_iter(self.overrides.unsaved.own.values().cloned()) {
+            self.send(keeper, Body::UnsavedStop(line));
         }
     }
 }
