@@ -6,6 +6,10 @@
 
 **Cause,** by that engineer's account. A reading is used once its write to the store has taken a second, though the older one is still on the disk.
 
-**Fix.** Open.
+**Fix.** An answer that has waited a second for its records first removes the seal, as a failed write already did, so the next start drops the readings. The writer puts it back once it has caught up. To remove a file waits for no sync, which is where the writer is usually stuck.
+
+**Left.** If the disk takes no call at all, the answer goes after 2 s with the seal in place, since a cut must go out.
+
+**Cost.** A crash during a stall loses every home's readings until it posts again.
 
 **Test.** The story [`a_crash_of_the_server_on_a_stalled_disk_lifts_a_cut`](../../testbed/checks/bugs/tests/connectors/a_crash_of_the_server_on_a_stalled_disk_lifts_a_cut.py).

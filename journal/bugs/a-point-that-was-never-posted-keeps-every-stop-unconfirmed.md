@@ -6,9 +6,9 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** `flow` (`crates/control/utility/src/telemetry.rs`) waits without end for every declared point, and `find_trouble` names that only in the first post and a half. By reading, a loss of power does the same to any client that has ever had new mRIDs, since the disk keeps its points and drops its readings.
 
-**Fix.** Open. The point must not simply be forgotten: a client with two inverters, of which the first has a dead meter, sends the very same requests, and its stop would be confirmed while that inverter runs. Two ways to name the cause failed.
+**Fix.** `status` names the cause for as long as it lasts, whether or not an input is missing. The point must not simply be forgotten: a client with two inverters, of which the first has a dead meter, sends the very same requests, and its stop would be confirmed while that inverter runs. Two earlier ways to name it failed.
 
-- As a trouble of its readings it is never shown, since `at_gateway` (`crates/control/inspect/src/troubles.rs`) passes those on only for a missing input. To let this one through is the thing to try next.
+- As a trouble of its readings it was never shown, since `at_gateway` (`crates/control/inspect/src/troubles.rs`) passed those on only for a missing input. This one is now let through.
 - As a failure of the output, it turns "acknowledged" into "unknown: it has not been reached", which is false.
 
 **Story.** [`a_point_that_was_never_posted_keeps_every_stop_unconfirmed`](../../testbed/checks/bugs/tests/readings/a_point_that_was_never_posted_keeps_every_stop_unconfirmed.py)

@@ -6,6 +6,8 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** When the bookmark finds the disk behind, `fetch_facts` (`crates/control/utility/src/registrar.rs`) doubts only the controls. `Heard` recalls the readings all the same, since the backup's seal says that it is whole.
 
-**Fix.** Open.
+**Fix.** A disk that is found to be behind loses its readings too.
+
+**Cost.** Each home then has no readings until it posts.
 
 **Story.** [`a_servers_old_disk_lifts_a_cut_on_an_older_reading`](../../testbed/checks/bugs/tests/connectors/a_servers_old_disk_lifts_a_cut_on_an_older_reading.py)

@@ -1,7 +1,9 @@
 //! Why devices are not read, as their gateways and hosts tell it.
 
 use itertools::Itertools;
-use poletop_protocol::report::{FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN, LOST_SAVE, Report, TroubleKind};
+use poletop_protocol::report::{
+    FAILING_DISK, LACKS_A_PART, LACKS_ITS_PLAN, LOST_SAVE, NOT_ALL_POSTED, Report, TroubleKind,
+};
 
 use crate::api::Trouble;
 use crate::readings::is_missing;
@@ -49,7 +51,7 @@ fn at_gateway<'a>(world: &'a Atlas, gateway: &'a Gateway, report: &'a Report) ->
         let [too_slow, over_its_limit] = [TroubleKind::TooSlow, TroubleKind::OverItsLimit].map(|it| it == trouble.kind);
         let matters = over_its_limit
             || trouble.kind == TroubleKind::Stranger
-            || [FAILING_DISK, LACKS_A_PART, LOST_SAVE].contains(&&*trouble.why)
+            || [FAILING_DISK, LACKS_A_PART, LOST_SAVE, NOT_ALL_POSTED].contains(&&*trouble.why)
             || inputs.any(|input| too_slow || is_missing(&world.program, report, input));
         matters.then(|| Trouble {
             table: device.table.to_string(),

@@ -101,7 +101,7 @@ pub(crate) fn note_declarations(points: &[(Point, Vec<Meter>)], reading: &mut Re
     let kinds = alike.flat_map(|(_, meters)| meters).map(|meter| meter.kind).filter(|kind| kind.unit == own.unit);
     reading.declared_phases = kinds.fold(0, |all, kind| all | kind.single_phase().unwrap_or(0));
     // Clients name the same measurement in several ways, but for these.
-    let sort = |it: ReadingKind| (it.unit, it.single_phase(), it.flow == 19, it.qualifier == 8, it.qualifier == 9);
+    let sort = |it: ReadingKind| (it.unit, it.single_phase(), it.flow == 19, it.qualifier == 9);
     let in_its_place = points.iter().filter(|(point, _)| Place::of(point.role_flags.value as u16) == Place::of(role));
     reading.declarations = in_its_place.clone().fold(0, |all, (point, _)| all ^ digest(&point.mrid.value));
     reading.declared_points =

@@ -1,20 +1,23 @@
 //! Keeps what clients have been told, and have told the server, so that a restart changes nothing that they can see.
 //!
 //! A record is handed to the system before the answer that rests on it is sent, so a crash loses none. It is synced within a second.
-//! A disk that is slow or full holds no answer back for long, since a stop must go out.
+//! A disk that is slow or full holds no answer back for long, since a stop must go out. The seal is then broken first.
 
 use std::collections::HashMap;
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rusqlite::{Connection, ErrorCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::server::locked;
 
@@ -22,7 +25,7 @@ const SYNC_EVERY: Duration = Duration::from_secs(1);
 /// For how long an answer waits for its records.
 const PATIENCE: Duration = Duration::from_secs(1);
 const DATABASE: &str = "clients.sqlite";
-/// It names the machine's boot while the database lacks nothing that the system has been handed, and is [`STOPPED`] once all is synced.
+/// It names the machine's boot, and when it was written, while the database lacks nothing that the system has been handed, and is [`STOPPED`] once all is synced.
 const SEAL: &str = "clients.whole";
 const STOPPED: &str = "stopped";
 
@@ -39,6 +42,14 @@ struct Shared {
     has_moved: Condvar,
     /// The `count` of the last queue that has been written. Nothing waits for a disk that is failing.
     written: watch::Sender<u64>,
+    seal: Mutex<Seal>,
+}
+
+#[derive(Debug, Default)]
+struct Seal {
+    file: PathBuf,
+    /// Answers have been sent that rest on this `count` of records, and those have yet to be written.
+    broken_for: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -54,13 +65,12 @@ struct Queue {
 #[derive(Default)]
 pub struct Left {
     by_kind: HashMap<String, Vec<String>>,
-    /// The start that wrote it last ended with all of it synced.
-    pub was_stopped: bool,
+    /// The start that wrote it told clients nothing more: it stopped with all of it synced, or these very files have outlasted its crash.
+    pub is_the_last_word: bool,
 }
 
 struct Writer {
     database: Connection,
-    seal: PathBuf,
     is_failing: bool,
 }
 
@@ -82,8 +92,9 @@ impl Store {
         let (file, seal) = (folder.join(DATABASE), folder.join(SEAL));
         let sealed = fs::read_to_string(&seal).ok();
         let was_stopped = sealed.as_deref() == Some(STOPPED);
-        let was_whole = was_stopped || sealed.is_some() && sealed == this_boot();
-        let doubted = (!was_whole).then_some(only_the_newest);
+        let since = sealed.as_deref().and_then(sealed_in_this_boot);
+        let doubted = (!was_stopped && since.is_none()).then_some(only_the_newest);
+        let is_the_last_word = was_stopped || since.is_some_and(|since| !may_be_copies(&file, &seal, since));
         let opened = read(&file, doubted).or_else(|error| match error.sqlite_error_code() {
             Some(ErrorCode::NotADatabase | ErrorCode::DatabaseCorrupt) => {
                 tracing::error!(%error, "{} is damaged, and is set aside", file.display());
@@ -100,11 +111,13 @@ impl Store {
                 return Default::default();
             }
         };
-        let (writer, shared) = (Writer { database, seal, is_failing: false }, Arc::<Shared>::default());
-        writer.seal(this_boot());
+        let seal = Seal { file: seal, broken_for: None };
+        seal.set(for_this_boot());
+        let writer = Writer { database, is_failing: false };
+        let shared = Arc::new(Shared { seal: seal.into(), ..Shared::default() });
         let own = shared.clone();
         std::thread::Builder::new().name("store".into()).spawn(move || writer.run(&own)).expect("a thread can start");
-        (Store(Some(shared)), Left { by_kind, was_stopped })
+        (Store(Some(shared)), Left { by_kind, is_the_last_word })
     }
 
     /// It never waits for the disk.
@@ -141,14 +154,57 @@ impl Store {
     /// Waits for whatever has been put since the [count](Store::count) was this.
     pub(crate) async fn written_since(&self, count: u64) {
         let now = self.count();
-        if let Some(shared) = self.0.as_ref().filter(|_| count < now) {
-            let _ = tokio::time::timeout(PATIENCE, shared.written.subscribe().wait_for(|it| now <= *it)).await;
+        let Some(shared) = self.0.clone().filter(|_| count < now) else { return };
+        if timeout(PATIENCE, shared.written.subscribe().wait_for(|it| now <= *it)).await.is_err() {
+            let _ = timeout(PATIENCE, spawn_blocking(move || locked(&shared.seal).break_for(now))).await;
+        }
+    }
+}
+
+impl Seal {
+    /// A file can be removed from a disk that is full.
+    fn set(&self, text: Option<impl AsRef<[u8]>>) {
+        let write = |text: &[u8]| File::create(&self.file).and_then(|mut it| it.write_all(text).and(it.sync_all()));
+        if text.is_none_or(|text| write(text.as_ref()).is_err()) {
+            let _ = fs::remove_file(&self.file);
+        }
+    }
+
+    /// To remove a file waits for no sync.
+    fn break_for(&mut self, count: u64) {
+        if self.broken_for.is_none() {
+            let _ = fs::remove_file(&self.file);
+        }
+        self.broken_for = self.broken_for.max(Some(count));
+    }
+
+    /// It needs no sync, since it is worthless after a loss of power.
+    fn mend(&mut self, written: u64) {
+        if self.broken_for.take_if(|count| *count <= written).is_some() {
+            let _ = fs::write(&self.file, for_this_boot().unwrap_or_default());
         }
     }
 }
 
 fn this_boot() -> Option<String> {
     fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
+fn for_this_boot() -> Option<String> {
+    Some(format!("{}{}", this_boot()?, UNIX_EPOCH.elapsed().ok()?.as_secs()))
+}
+
+/// Gives when, in seconds since 1970.
+fn sealed_in_this_boot(seal: &str) -> Option<u64> {
+    seal.strip_prefix(&this_boot()?)?.parse().ok()
+}
+
+/// To put a backup back makes the database anew, or writes over the seal, and no copy can keep those times.
+fn may_be_copies(database: &Path, seal: &Path, sealed_s: u64) -> bool {
+    let made =
+        fs::metadata(database).and_then(|it| it.created()).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+    let changed = fs::metadata(seal).ok().and_then(|it| it.ctime().try_into().ok());
+    [made.map(|it| it.as_secs()), changed].into_iter().any(|time| time.is_none_or(|time| time > sealed_s + 1))
 }
 
 fn read(file: &Path, doubted: Option<&str>) -> rusqlite::Result<(Connection, HashMap<String, Vec<String>>)> {
@@ -182,6 +238,7 @@ impl Writer {
             if outcome.is_ok() {
                 unwritten.clear();
                 shared.written.send_replace(count);
+                locked(&shared.seal).mend(count);
             }
             if is_closing || synced.elapsed() >= SYNC_EVERY {
                 outcome = outcome.and(self.database.execute_batch("PRAGMA wal_checkpoint"));
@@ -190,13 +247,12 @@ impl Writer {
             if is_closing {
                 return self.finish(outcome.ok().map(|()| STOPPED), shared);
             }
-            if std::mem::replace(&mut self.is_failing, outcome.is_err()) != self.is_failing {
-                if let Err(error) = outcome {
-                    tracing::error!(%error, "cannot write {DATABASE}, so a restart would forget what clients were told");
-                }
-                self.seal(this_boot().filter(|_| !self.is_failing));
+            if let (Err(error), false) = (&outcome, self.is_failing) {
+                tracing::error!(%error, "cannot write {DATABASE}, so a restart would forget what clients were told");
             }
+            self.is_failing = outcome.is_err();
             if self.is_failing {
+                locked(&shared.seal).break_for(count);
                 shared.written.send_replace(u64::MAX);
             }
         }
@@ -217,16 +273,8 @@ impl Writer {
         transaction.commit()
     }
 
-    /// A file can be removed from a disk that is full.
-    fn seal(&self, text: Option<impl AsRef<[u8]>>) {
-        let write = |text: &[u8]| File::create(&self.seal).and_then(|mut it| it.write_all(text).and(it.sync_all()));
-        if text.is_none_or(|text| write(text.as_ref()).is_err()) {
-            let _ = fs::remove_file(&self.seal);
-        }
-    }
-
     fn finish(self, seal: Option<&str>, shared: &Shared) {
-        self.seal(seal);
+        locked(&shared.seal).set(seal);
         drop(self.database);
         locked(&shared.queue).is_closed = true;
         shared.has_moved.notify_all();

@@ -15,7 +15,7 @@ type Mark = (Option<NamedRow>, u64);
 
 pub struct Bookmark {
     store: Store,
-    /// What the disk had, and whether its server had stopped cleanly, until that has been judged.
+    /// What the disk had, and whether that is its server's last word, until that has been judged.
     left: Option<(Mark, bool)>,
     kept: Mark,
     settling: (u64, Instant),
@@ -23,13 +23,15 @@ pub struct Bookmark {
 
 impl Bookmark {
     pub fn new(store: Store, left: &mut Left) -> Bookmark {
-        let left = Some((left.take(BOOKMARK).pop().unwrap_or_default(), left.was_stopped));
+        let left = Some((left.take(BOOKMARK).pop().unwrap_or_default(), left.is_the_last_word));
         Bookmark { store, left, kept: Mark::default(), settling: (0, Instant::now()) }
     }
 
     /// True at most once: if the keepers have had a later start, or a change that the disk's server may have lived to pass on.
     pub fn finds_the_disk_behind(&mut self, claim: Option<&NamedRow>, revision: u64) -> bool {
-        self.left.take().is_some_and(|(its, was_stopped)| its.0.as_ref() != claim || !was_stopped && its.1 != revision)
+        self.left
+            .take()
+            .is_some_and(|(its, is_the_last_word)| its.0.as_ref() != claim || !is_the_last_word && its.1 != revision)
     }
 
     pub fn note_claim(&mut self, claim: NamedRow) {
@@ -58,9 +60,9 @@ mod tests {
     #[test]
     fn a_disk_is_behind_after_a_later_start_or_after_a_change_that_its_server_may_have_seen() {
         let [own, later] = ["1", "2"].map(|start| NamedRow::from_iter([("start".into(), start.into())]));
-        let is_behind = |was_stopped, claim, revision| {
+        let is_behind = |is_the_last_word, claim, revision| {
             let fresh = Bookmark::new(Store::default(), &mut Left::default());
-            let mut bookmark = Bookmark { left: Some(((Some(own.clone()), 7), was_stopped)), ..fresh };
+            let mut bookmark = Bookmark { left: Some(((Some(own.clone()), 7), is_the_last_word)), ..fresh };
             bookmark.finds_the_disk_behind(Some(claim), revision)
         };
         assert_eq!([is_behind(false, &own, 7), is_behind(true, &own, 8)], [false; 2]);

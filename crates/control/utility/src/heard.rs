@@ -48,6 +48,11 @@ impl Heard {
         pass_on(telemetry);
     }
 
+    /// A device may have posted since.
+    pub fn forget_what_was_left(&self) {
+        locked(&self.left).drain(..).for_each(|(device, ..)| self.store.delete(READINGS, device));
+    }
+
     /// Call it before any gateway is given this directory.
     pub fn follow(&self, directory: &Directory) {
         let (mut all, moment) = (locked(&self.all), Moment::now(self.clock));

@@ -206,6 +206,7 @@ impl Registrar {
         let saved = rows(seat::FACT).find_map(|it| Claim::of(&it.row));
         if self.bookmark.finds_the_disk_behind(saved.as_ref().map(Claim::row).as_ref(), self.revision) {
             self.shared.server.fleet().doubt_what_was_recalled();
+            self.shared.heard.forget_what_was_left();
         }
         if let Some(claim) = self.seat.answer(saved.as_ref())? {
             self.bookmark.note_claim(claim.row());

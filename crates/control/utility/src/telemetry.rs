@@ -6,6 +6,7 @@ mod trouble;
 
 use std::sync::{Arc, LazyLock};
 
+use itertools::Itertools;
 use poletop_gateway::Instant;
 use poletop_language::Sep2Row;
 use poletop_number::Number;
@@ -94,7 +95,9 @@ struct Measured {
     meter: Meter,
     value: f64,
     start: Time,
-    /// The `start` of the first reading of this meter.
+    /// Of its period.
+    end: Time,
+    /// The `end` of the first reading of this meter.
     first: Time,
     /// Whether a later post has had it too.
     is_repeated: bool,
@@ -120,17 +123,18 @@ impl Telemetry {
     pub fn hear_readings(&mut self, readings: &[Reading], row: &Sep2Row, moment: Moment) {
         let known = Vec::from_iter(self.measured.iter().map(|it| it.meter));
         for reading in readings {
-            let outcome = meter_and_start(reading, row, moment);
+            let outcome = meter_and_period(reading, row, moment);
             self.note_outcome(Source::Meter(reading.role_flags, reading.kind), outcome.err(), moment.time());
-            let Ok((meter, start)) = outcome else { continue };
+            let Ok((meter, start, end)) = outcome else { continue };
             let &Reading { value, declared_phases, declared_points, declarations, .. } = reading;
             self.follow_renamings(meter, declarations);
-            let first = self.measured.iter().find(|it| it.meter == meter).map_or(start, |it| it.first);
-            let (value, is_repeated) = (value.to_f64(), first < start && known.contains(&meter));
+            let first = self.measured.iter().find(|it| it.meter == meter).map_or(end, |it| it.first);
+            let (value, is_repeated) = (value.to_f64(), first < end && known.contains(&meter));
             let mut new = Measured {
                 meter,
                 value,
                 start,
+                end,
                 first,
                 is_repeated,
                 declared_phases,
@@ -179,12 +183,15 @@ impl Telemetry {
 
     /// Those that were posted longest ago are taken to be the ones that are declared no more.
     fn forget_deleted_twins(&mut self, meter: Meter, declared: usize) {
-        let is_alike = |it: &Measured| it.meter == Meter { point: it.meter.point, ..meter };
-        self.measured.iter_mut().filter(|it| is_alike(it)).for_each(|it| it.declared_points = declared);
-        let mut twins = Vec::from_iter(self.measured.iter().copied().filter(|it| it.meter.is_twin_of(meter)));
-        twins.sort_by_key(|it| it.start);
-        twins.truncate((twins.len() + 1).saturating_sub(declared));
-        self.measured.retain(|it| twins.iter().all(|gone| gone.meter != it.meter));
+        self.measured.iter_mut().filter(|it| it.meter.is_like(meter)).for_each(|it| it.declared_points = declared);
+        let gone = Vec::from_iter(self.points_with_twins_of(meter).skip(declared.saturating_sub(1)));
+        self.measured.retain(|it| !(it.meter.is_like(meter) && gone.contains(&it.meter.point)));
+    }
+
+    /// The last to be posted comes first.
+    fn points_with_twins_of(&self, meter: Meter) -> impl Iterator<Item = u128> {
+        let twins = self.measured.iter().filter(|it| it.meter.is_twin_of(meter));
+        twins.sorted_by_key(|it| it.end).rev().map(|it| it.meter.point).unique()
     }
 
     fn add_up_flows(&mut self, row: &Sep2Row, moment: Moment) {
@@ -242,7 +249,7 @@ impl Telemetry {
         }
     }
 
-    /// The meters that are still posted. Maxima are used only by a device that gives nothing else, and phases and inverters only when none is missing.
+    /// The meters that are still posted. Maxima are used only of a place that gives nothing else, and phases and inverters only when none is missing.
     fn current(&self, is_wanted: impl Fn(Meter) -> bool, row: &Sep2Row) -> Vec<Measured> {
         self.current_but_for(|it| self.never_posted(it), is_wanted, row)
     }
@@ -261,11 +268,11 @@ impl Telemetry {
         row: &Sep2Row,
     ) -> Vec<Measured> {
         let mut all = Vec::from_iter(self.measured.iter().copied().filter(|it| is_wanted(it.meter)));
-        let oldest = newest(&all).unwrap_or(0) - i64::from(row.post_s) * 3 / 2;
-        let silent = Vec::from_iter(all.iter().copied().filter(|it| it.start < oldest && !it.is_renamed));
-        all.retain(|it| it.start >= oldest && !it.is_renamed);
-        let has_others = all.iter().any(|it| !it.meter.is_a_maximum);
-        all.retain(|it| !(has_others && it.meter.is_a_maximum));
+        let oldest = lately(&all, row);
+        let silent = Vec::from_iter(all.iter().copied().filter(|it| it.end < oldest && !it.is_renamed));
+        all.retain(|it| it.end >= oldest && !it.is_renamed);
+        let exact = Vec::from_iter(all.iter().filter(|it| !it.meter.is_a_maximum).map(|it| it.meter.place()));
+        all.retain(|it| !(it.meter.is_a_maximum && exact.contains(&it.meter.place())));
         let is_missed = |gone: &Measured| {
             gone.meter.adds_up()
                 && all.iter().any(|it| it.meter.is_twin_of(gone.meter))
@@ -284,11 +291,10 @@ impl Telemetry {
 
     /// Whether one has been declared, and never posted.
     fn lacks_a_twin(&self, of: &Measured) -> bool {
-        of.meter.adds_up()
-            && 1 + self.measured.iter().filter(|it| it.meter.is_twin_of(of.meter)).count() < of.declared_points
+        of.meter.adds_up() && 1 + self.points_with_twins_of(of.meter).count() < of.declared_points
     }
 
-    /// A repeat, or an older one, changes nothing.
+    /// A repeat, or an older one, changes nothing. But a meter that joins in with a higher voltage counts at once, though its period began earlier.
     fn set(&mut self, input: &str, values: &[f64], start: Time, row: &Sep2Row, moment: Moment) {
         let is_it = |it: &&Input| *it.name == *input && it.columns.len() == values.len();
         let Some(input) = INPUTS.iter().find(is_it) else { return };
@@ -298,6 +304,9 @@ impl Telemetry {
         match self.samples.iter_mut().find(|it| it.input.name == input.name) {
             Some(old) if old.start < start => *old = new,
             Some(old) if old.start == start && old.values != new.values => *old = Sample { taken: old.taken, ..new },
+            Some(old) if *input.name == *VOLTAGE && old.values[0] < new.values[0] => {
+                *old = Sample { start: old.start, taken: old.taken, ..new };
+            }
             Some(_) => {}
             None => self.samples.push(new),
         }
@@ -339,8 +348,8 @@ impl Telemetry {
         let dead = dead.reduce(|all, its| all & its).unwrap_or(0);
         let mut meters = self.current_but_for(|it| self.never_posted(it) & dead, is_wanted, row);
         // It may yet prove to be a second inverter.
-        let oldest = newest(&meters)? - i64::from(row.post_s) * 3 / 2;
-        let was_just_renamed = |it: &Measured| is_wanted(it.meter) && it.start >= oldest && it.is_renamed;
+        let oldest = lately(&meters, row);
+        let was_just_renamed = |it: &Measured| is_wanted(it.meter) && it.end >= oldest && it.is_renamed;
         if self.measured.iter().any(was_just_renamed) || meters.iter().any(|it| self.lacks_a_twin(it)) {
             return None;
         }
@@ -370,13 +379,15 @@ impl Way {
     }
 }
 
-fn meter_and_start(reading: &Reading, row: &Sep2Row, moment: Moment) -> Result<(Meter, Time), Unusable> {
+fn meter_and_period(reading: &Reading, row: &Sep2Row, moment: Moment) -> Result<(Meter, Time, Time), Unusable> {
     let meter = Meter::of(reading)?;
     let pu = row.nominal_v.map(|nominal| reading.value.to_f64() / nominal.to_f64());
     if (meter.unit, meter.phase) == (VOLTS, 0) && pu >= Some(CREDIBLE.end) {
         return Err("its voltage of all phases is over 1.5 times its `nominal_v`, and may be between lines".into());
     }
-    Ok((meter, believe(period_of(reading, row), row, moment)?))
+    let period = period_of(reading, row);
+    let start = believe(period, row, moment)?;
+    Ok((meter, start, start + period.map_or(0, |(_, seconds)| i64::from(seconds.min(row.post_s)))))
 }
 
 /// Gives its start. A measurement is never dated by its arrival, since a client may have kept it through an outage.
@@ -402,8 +413,9 @@ fn period_of(reading: &Reading, row: &Sep2Row) -> Option<(Time, u32)> {
     })
 }
 
-fn newest(measured: &[Measured]) -> Option<Time> {
-    measured.iter().map(|it| it.start).max()
+/// A meter is silent if its last period ended before this.
+fn lately(measured: &[Measured], row: &Sep2Row) -> Time {
+    measured.iter().map(|it| it.end).max().unwrap_or(0) - i64::from(row.post_s) * 3 / 2
 }
 
 /// Forward less reverse, of all phases together or else of each, at every point, and the oldest start among those.
@@ -424,8 +436,7 @@ fn total(measured: &[Measured]) -> Option<(f64, Time)> {
 /// voltage is no reading. Each meter's voltages to neutral are best, and then those between lines.
 fn per_unit(volts: &[Measured], nominal_v: f64) -> Option<(Vec<f64>, Time)> {
     let rank = |it: &Measured| (it.meter.single_phase() != 0, it.meter.is_between_lines());
-    let place = |it: &Measured| (it.meter.is_of_the_site, it.meter.point);
-    let is_best = |of: &&Measured| volts.iter().all(|it| place(it) != place(of) || rank(it) <= rank(of));
+    let is_best = |of: &&Measured| volts.iter().all(|it| it.meter.place() != of.meter.place() || rank(it) <= rank(of));
     let pu = |it: &Measured| it.value / nominal_v / if it.meter.is_between_lines() { 3_f64.sqrt() } else { 1.0 };
     let live = volts.iter().filter(is_best).filter(|it| pu(it) >= 0.1);
     let highest = live.clone().map(pu).reduce(f64::max).filter(|pu| CREDIBLE.contains(pu))?;

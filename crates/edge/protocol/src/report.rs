@@ -29,6 +29,8 @@ pub const LACKS_A_PART: &str = "its gateway cannot get a plan, an override or a 
 pub const LACKS_ITS_PLAN: &str = "its gateway is heard but has not taken the newest plan, and may be unable to receive";
 /// Of a device that is over a limit of 0, as under a stop or a tag.
 pub const RUNS_THOUGH_OFF: &str = "it goes on producing more than its limit of 0";
+/// Of a client of IEEE 2030.5, at which nothing can then be confirmed.
+pub const NOT_ALL_POSTED: &str = "it does not post every phase or inverter that it has declared";
 pub const FAILING_DISK: &str = "its gateway cannot write to its disk, which has its `kept` states and its overrides";
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].

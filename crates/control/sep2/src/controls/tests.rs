@@ -195,7 +195,10 @@ proptest! {
                 expected = writers[0].version;
                 next_poll = now + i64::from(terms.poll_s) + half * rng.i64(0..=1);
                 prop_assert_eq!(client.values(now)[&OUTPUTS[0]], expected, "at {}", now);
-                prop_assert!(!habits.responds || server.listed().len() <= 3, "{:?}", server.listed());
+                // A poll makes one control for each lease that may end before the next.
+                let standing = server.listed().iter().filter(|it| it.stands()).count();
+                prop_assert!(standing <= 1 + usize::from(writers[1].expires < writers[0].expires));
+                prop_assert!(!habits.responds || server.listed().len() - standing <= 2, "{:?}", server.listed());
             }
         }
     }

@@ -101,6 +101,15 @@ impl Meter {
 
     /// Whether it measures the same of another inverter, or of the same one under another name.
     pub fn is_twin_of(self, other: Meter) -> bool {
-        self.point != other.point && self == Meter { point: self.point, ..other }
+        self.point != other.point && self.is_like(other)
+    }
+
+    pub fn is_like(self, other: Meter) -> bool {
+        self == Meter { point: self.point, is_a_maximum: self.is_a_maximum, ..other }
+    }
+
+    /// The site, or one inverter.
+    pub fn place(self) -> (bool, u128) {
+        (self.is_of_the_site, self.point)
     }
 }

@@ -1,6 +1,7 @@
 //! Says why a device's readings do not all count, for as long as that is so.
 
 use poletop_language::Sep2Row;
+use poletop_protocol::report::NOT_ALL_POSTED;
 use poletop_sep2::{FormKind, Place, ReadingKind, Time};
 
 use super::meter::{Unusable, VARS, VOLTS, WATTS, is_a_unit_of_an_input};
@@ -55,8 +56,8 @@ impl Telemetry {
         let volts = self.current(|meter| meter.unit == VOLTS, row);
         self.trouble = if let Some(ignored) = self.ignored.iter().find(|it| !is_extra(it)) {
             Some(ignored.cause.why)
-        } else if self.measured.iter().any(|it| beside(it).is_empty()) {
-            Some("it does not post every phase or inverter that it has declared")
+        } else if self.measured.iter().any(|it| beside(it).is_empty() || lately <= it.start && self.lacks_a_twin(it)) {
+            Some(NOT_ALL_POSTED)
         } else if !volts.is_empty() && row.nominal_v.is_some_and(|nominal| per_unit(&volts, nominal.to_f64()).is_none())
         {
             Some("its voltage is not between 0.7 and 1.5 times its `nominal_v`")
