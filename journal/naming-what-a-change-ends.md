@@ -24,8 +24,25 @@ The keepers judge by the programs' text. A rule that still reads a tag and no lo
 the command objects, from the preview's `released`. To name the fact, the preview runs the old program once more without each fact
 that has puts, and only when some setpoint is let go.
 
+## A rule that still reads a tag
+
+That last check failed three ways: a grid model has no preview, a preview may come too late, and it sees nothing while another rule cuts
+the same inverter. So the keepers now judge that too (`job/releasing.rs`), by `restraints` of the reference, which needs no reading.
+A device is *let go* if operators' rows held it, it is still claimed, nothing holds it as tightly afterwards, and one of these is so:
+
+- the fact no longer holds it;
+- it was held at 0, and may now run;
+- its new bound is no tighter than one that a rule without such facts always gives.
+
+To ask about *any* looser bound was rejected. With `limit(I, R * Share) if cap(I, Share)`, each nightly model that corrects a rating would need `--shelve cap`.
+
+**Cost.** Nothing unless a fact with put rows bears on an output, and the program or a row that it reads changes. Then the grid is indexed once more, and only
+the pieces with such rows are run. A grid model that moves a device out from under a put row now needs `--shelve`.
+
+**A wrong guess.** I first took an analysis that gives up for a loss. But it gives up on every fact that moves a state, and a test rightly deploys such a program.
+
 ## What is left
 
-- If no preview comes in time, that last case passes on `--yes`.
+- If no preview comes in time, a tag that acts through a state, or whose value readings decide, can be let go on `--yes`.
 - `override --at-least --yes` is as it was. That flag has no other use, so no script has it for another reason.
 - `restore --yes` has its own list of what it undoes.

@@ -6,6 +6,6 @@
 
 **Cause,** by that engineer's account. `main` is never halted.
 
-**Fix.** Open.
+**Fix.** The rule that is blamed [overlooks the change](../overlooking-a-change.md), so any fault that a change of facts brings can be halted. `main` is halted too, for a put that holds some device.
 
-**Test.** The story [`a_fault_of_main_has_a_crews_tag_refused`](../../testbed/checks/bugs/tests/teams/a_fault_of_main_has_a_crews_tag_refused.py).
+**Test.** The story [`a_fault_of_main_has_a_crews_tag_refused`](../../testbed/checks/bugs/tests/teams/a_fault_of_main_has_a_crews_tag_refused.py). The Rust test is `whatever_a_tag_breaks_it_is_saved_and_holds_its_inverter_even_in_the_program_that_it_halts`.

@@ -6,6 +6,6 @@
 
 **Cause,** by that engineer's account. In a halted program a binding that faults gives no row, so the device loses that program's claim.
 
-**Fix.** See commit a7104c64, which narrowed what halts a program.
+**Fix.** The faulty fail-safe [overlooks the change](../overlooking-a-change.md), and so keeps its last value.
 
 **Test.** The story [`a_halted_programs_faulty_failsafe_lets_its_inverter_go`](../../testbed/checks/bugs/tests/teams/a_halted_programs_faulty_failsafe_lets_its_inverter_go.py).

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `halt_for` (`crates/control/keeper/src/job/halting.rs`) halts any named program for any key's fact, if a second program reads it, which that key's own can. `halt` (`crates/compile/language/src/halting.rs`) turns off every `next` rule and `hold` command, also those that do not rest on the fault.
 
-**Fix.** A halted program's states go on as ever. If the fault is behind one, the put is refused.
+**Fix.** A halted program's states go on as ever. If the fault is behind one, that rule [overlooks the put](../overlooking-a-change.md).
 
 **Test.** The story `a_limited_keys_fact_halts_another_teams_trip`, in `testbed/checks/bugs`.

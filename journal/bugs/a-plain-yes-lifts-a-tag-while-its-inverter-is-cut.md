@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `released` (`crates/control/inspect/src/released.rs`) looks only at setpoints that would move on the readings of the moment.
 
-**Fix.** Open.
+**Fix.** The keepers [compare where the fact holds each device](../naming-what-a-change-ends.md#a-rule-that-still-reads-a-tag), before and after any deploy, patch, rollback, promotion or removal. That needs no preview and no reading.
 
-**Test.** The story `a_plain_yes_lifts_a_tag_while_its_inverter_is_cut`, in `testbed/checks/bugs`.
+**Test.** The story `a_plain_yes_lifts_a_tag_while_its_inverter_is_cut`, in `testbed/checks/bugs`. The Rust test is `a_rule_that_still_reads_a_tag_may_not_let_its_device_go`.

@@ -24,7 +24,7 @@ A halted text is the same text with one comment at its end, so the inspector, th
 
 After each change, when no request waits, the leader tries the plain text again. A rollback and `--based-on` pass over both kinds of deploy.
 
-**What is left.** `main` is never halted, since a mistyped fact would then fail the whole grid safe where it is now refused. A fault behind a fail-safe, a state or a `hold` output still refuses the change, as do two fail-safes that disagree, a sum that overflows and a view that outgrows its limit. So a limited key that means harm can still have a tag refused. That is loud, and an override or `remove` answers it. To cure it, each claim's last fail-safe would have to be stored.
+**What was left** until a halt was [made another way](../overlooking-a-change.md). `main` is never halted, since a mistyped fact would then fail the whole grid safe where it is now refused. A fault behind a fail-safe, a state or a `hold` output still refuses the change, as do two fail-safes that disagree, a sum that overflows and a view that outgrows its limit. So a limited key that means harm can still have a tag refused. That is loud, and an override or `remove` answers it. To cure it, each claim's last fail-safe would have to be stored.
 
 **What I got wrong.** My first halt ignored every static fault, and turned off every `next` rule and `hold` command. A tester then showed that it [dropped a claim with its tags](the-last-tag-on-a-feeder-halts-its-program-and-starts-the-tagged-inverters.md), [missed a trip](a-limited-keys-fact-halts-another-teams-trip.md) and [repeated a command](a-halt-and-a-resume-repeat-a-command-to-a-switch.md). Each is worse than a refusal, so the halt was narrowed.
 

@@ -6,6 +6,6 @@
 
 **Cause,** by that engineer's account. Halting a program ignores the faults of its bindings, but its views are still worked out.
 
-**Fix.** Open.
+**Fix.** The rule that is blamed [overlooks the change](../overlooking-a-change.md), so any fault that a change of facts brings can be halted.
 
 **Test.** The story [`one_programs_view_that_outgrows_its_limit_has_a_crews_tag_refused`](../../testbed/checks/bugs/tests/teams/one_programs_view_that_outgrows_its_limit_has_a_crews_tag_refused.py).

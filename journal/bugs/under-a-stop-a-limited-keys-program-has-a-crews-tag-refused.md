@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `stopping::check` (`crates/control/keeper/src/job/stopping.rs`) refuses a put that would widen any program's bounds. That error blames no program, so none is halted.
 
-**Fix.** Open.
+**Fix.** The refusal points at the output's fail-safe, which then [overlooks the change](../overlooking-a-change.md) until the lift.
 
-**Test.** The story `under_a_stop_a_limited_keys_program_has_a_crews_tag_refused`, in `testbed/checks/bugs`.
+**Test.** The story `under_a_stop_a_limited_keys_program_has_a_crews_tag_refused`, in `testbed/checks/bugs`. The Rust test is `a_program_whose_stop_a_fact_would_widen_is_halted_until_the_lift`.

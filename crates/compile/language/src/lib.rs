@@ -32,7 +32,7 @@ pub use grid::{
     Attachment, CsvText, GatewayChange, Gateways, Grid, Model, NamedRow, Readings, Row, Sep2Row, Sheet, Splice,
     conventions,
 };
-pub use halting::HALTED;
+pub use halting::{Culprit, Halt};
 pub use linking::{BUILT_IN, Declared, Programs};
 pub use poletop_number::{Bounds, Fault, Number};
 pub use poletop_plan::ProgramName;
@@ -49,12 +49,13 @@ pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
 /// Parses and checks a program. `name` is the file name that diagnostics show. A program of several files is one
 /// text, as [`Source::read_program`] makes it.
 pub fn check(name: &str, text: &str) -> Result<Program, Diagnostics> {
-    if text.strip_suffix(HALTED).unwrap_or(text).len() > MAX_PROGRAM_BYTES {
+    let (written, halt) = Halt::split(text);
+    if written.len() > MAX_PROGRAM_BYTES {
         return Err(Diagnostic::error(format!("{name} is larger than {MAX_PROGRAM_BYTES} bytes")).into());
     }
     let mut program = checks::check(&Arc::new(Source { name: name.to_owned(), text: text.to_owned() }))?;
-    if program.is_halted() {
-        program.halt();
+    if let Some(halt) = halt {
+        program.halt(&halt);
     }
     Ok(program)
 }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{HeadTerm, Kind, LIMIT, Model, Number, Program, RelationId, Role, Rule, RuleId, Take, Term};
+use poletop_language::{
+    Atom, HeadTerm, Kind, LIMIT, Model, Number, Program, RelationId, Role, Rule, RuleId, Take, Term,
+};
 
 use crate::ceiling::{Ceiling, is_known};
 use crate::clause::Clause;
@@ -46,6 +48,43 @@ pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Ve
         }
     }
     found
+}
+
+/// By device: a value that its setpoint cannot pass on the side that the output's `take` prefers, whatever rows these facts have.
+pub fn bounds_beside(
+    program: &Program,
+    model: &Model,
+    output: RelationId,
+    facts: &[RelationId],
+) -> BTreeMap<String, Number> {
+    let Kind::Output { take: Some(take) } = program.relations[output].kind else { return BTreeMap::new() };
+    let always_has_a_row = |atom: &Atom| {
+        let relation = &program.relations[atom.relation];
+        let asks_a_value = relation.is_state() || atom.terms.iter().any(|it| matches!(it, Term::Literal(_)));
+        !relation.live || relation.marks_when_missing() && !asks_a_value
+    };
+    let always_applies = |rule: &&Rule| {
+        let behind = program.relations_behind(rule.reads().map(|atom| atom.relation));
+        is_unconditional(program, rule)
+            && rule.atoms.iter().all(always_has_a_row)
+            && !facts.iter().any(|it| behind.contains(it))
+    };
+    let (mut cut_down, mut rules) = (program.clone(), Vec::new());
+    let own = program.rules.iter().filter(|it| it.head == output && !it.failsafe).filter(always_applies);
+    for (rule, ceiling) in own.filter_map(|rule| without_readings(program, rule)) {
+        rules.push((cut_down.rules.len(), ceiling));
+        cut_down.rules.push(rule);
+    }
+    let read = rules.iter().flat_map(|&(id, _)| cut_down.rules[id].reads()).map(|atom| atom.relation);
+    let mut bounds = BTreeMap::new();
+    for ((device, _), ends) in
+        candidates(&cut_down, model, &rules, &cut_down.relations_behind(read)).unwrap_or_default()
+    {
+        let Some(end) = ends[usize::from(take == Take::Min)] else { continue };
+        let known = bounds.entry(device).or_insert(end);
+        *known = if take == Take::Min { end.min(*known) } else { end.max(*known) };
+    }
+    bounds
 }
 
 fn by_its_own_rules(program: &Program, model: &mut Model, output: RelationId) -> Vec<Restraint> {

@@ -14,7 +14,7 @@ const ELSEWHERE: usize = usize::MAX;
 
 /// The rows of a program's tables and facts: typed, with unique keys, every id naming a row, and every row at a
 /// controller.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Model {
     /// By relation, in the order of each file; empty for all but tables and facts.
     pub rows: Vec<Vec<Row>>,
@@ -49,6 +49,14 @@ impl Model {
         }
         let model = errors.or_accept(Model { rows, ids, apart: BTreeSet::new() })?;
         Ok(Model { apart: model.find_those_apart(program, grid), ..model })
+    }
+
+    /// For the same program under another halt, which has more views or fewer.
+    pub fn for_program(&self, program: &Program) -> Model {
+        let mut model = self.clone();
+        model.rows.resize(program.relations.len(), Vec::new());
+        model.ids.resize(program.relations.len(), None);
+        model
     }
 
     fn find_those_apart(&self, program: &Program, grid: &Grid) -> BTreeSet<(RelationId, usize)> {

@@ -5,17 +5,15 @@ use crate::Keeper;
 use crate::job::{Product, Task};
 
 impl Keeper {
-    /// Once for each change, and only when no other waits.
+    /// Once for each change and each lift of the stop, and only when no other waits.
     pub(super) fn try_to_resume(&mut self) -> bool {
         let ahead = self.ahead();
-        let planned = ahead.content.planned;
-        if ahead.loss.is_some()
-            || ahead.content.programs.halted().next().is_none()
-            || self.desk.tried_to_resume == planned
+        let case = (ahead.content.planned, self.knows_of_a_stop());
+        if ahead.loss.is_some() || ahead.content.programs.halted().next().is_none() || self.desk.tried_to_resume == case
         {
             return false;
         }
-        self.desk.tried_to_resume = planned;
+        self.desk.tried_to_resume = case;
         self.start_job(Task::Resume, Purpose::Resume);
         true
     }

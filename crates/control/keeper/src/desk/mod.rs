@@ -74,8 +74,8 @@ pub struct Desk {
     logging: Option<schedules::Logging>,
     /// The revision at which this leader last tried to answer a loss with a restore that came before it.
     stood_by: Revision,
-    /// The same for resuming a halted program.
-    tried_to_resume: Revision,
+    /// The same for resuming a halted program, and whether there was a stop.
+    tried_to_resume: (Revision, bool),
     /// The latest save of a schedule that a controller has told of.
     save_seen: u64,
 }
@@ -120,7 +120,7 @@ impl Desk {
             cut: None,
             logging: None,
             stood_by: Revision(0),
-            tried_to_resume: Revision(0),
+            tried_to_resume: Default::default(),
             save_seen: 0,
         }
     }

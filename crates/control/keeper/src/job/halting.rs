@@ -1,14 +1,24 @@
-//! One program's fault costs only its own claims. If a change of facts would break it, and another program needs that change, it is
-//! [halted](poletop_language::HALTED) first, by a deploy of the keepers' own. It is resumed in the same way as soon as it can run.
+//! One program's fault costs only its own claims. If a change of facts would break it, and that change is needed, it is
+//! [halted](Halt) first, by a deploy of the keepers' own. It is resumed in the same way as soon as it can run.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_language::{Diagnostic, Diagnostics, HALTED, Program, Rule};
+use poletop_language::{Diagnostic, Diagnostics, Halt, Model, Program, Rule};
 use poletop_plan::ProgramName;
+use poletop_reference::restraints;
 
 use super::{Job, Planner, Product};
 use crate::ProgramText;
 use crate::ledger::{Content, Edit};
+
+/// A program that may have to overlook a change.
+struct Suspect<'a> {
+    in_force: &'a Program,
+    halt: Halt,
+    /// Before the change, and after it.
+    models: [Model; 2],
+}
 
 impl Job {
     /// Gives the deploy that must come before an edit that has been refused, if that would let it through.
@@ -18,38 +28,51 @@ impl Job {
         refusal: Diagnostics,
         planner: &mut Planner,
     ) -> Result<Product, Diagnostics> {
-        let (content, mut errors, mut halted) = (&self.content, refusal.clone(), Vec::new());
-        let running = |halted: &[&ProgramName]| {
-            let all = content.programs.checked().iter();
-            Vec::from_iter(all.filter(|it| !it.is_halted() && !halted.contains(&&it.name)))
-        };
-        // `main` covers every device, so a slip in a fact is better refused than have them all fail safe.
-        while let Some(faulty) = running(&halted).into_iter().find(|it| !it.name.is_main() && is_blamed(it, &errors)) {
-            halted.push(&faulty.name);
-            let others = running(&halted);
-            if !content.changes_a_fact(edit, |fact| others.iter().any(|it| reads(it, fact))) {
+        let content = &self.content;
+        let readers =
+            content.programs.checked().iter().filter(|it| content.changes_a_fact(edit, |fact| reads(it, fact)));
+        let readers = Vec::from_iter(readers);
+        let Some(mut suspects) = self.suspects(&readers, edit) else { return Err(refusal) };
+        let (mut errors, mut halted) = (refusal.clone(), BTreeMap::new());
+        // `main` comes last, since it covers every device.
+        while let Some(text) = suspects.iter_mut().rev().find_map(|it| it.halted_for(&errors)) {
+            halted.insert(text.program(), Some(Arc::new(text)));
+            let halt = Edit::Deploy { programs: halted.clone(), model: None };
+            if let Err(more) = self.produce(&[halt.clone(), edit.clone()], planner) {
+                errors = more;
+                continue;
+            }
+            // A slip in a fact is better refused than have a program's devices fail safe for nothing.
+            let is_anothers = readers.iter().any(|it| !it.is_halted() && !halted.contains_key(&it.name));
+            let holds_more = || matches!(edit, Edit::Put(_)) && suspects.iter().any(Suspect::is_held_further);
+            if !(is_anothers && !halted.keys().any(ProgramName::is_main) || holds_more()) {
                 break;
             }
-            let halt = redeploy(content, halted.iter().copied(), |text| format!("{text}{HALTED}"));
-            match self.produce(&[halt.clone(), edit.clone()], planner) {
-                Ok(_) => {
-                    let names = crate::ledger::listed(halted);
-                    let what = format!("halt {names}, which could not run with the next change: {}", errors.0[0].title);
-                    return Ok(Product {
-                        of_the_keepers: Some(what),
-                        ..self.produce(&[halt], planner).or(Err(refusal))?
-                    });
-                }
-                Err(more) => errors = more,
-            }
+            let names = crate::ledger::listed(halted.keys());
+            let what = format!("halt {names}, which could not run with the next change: {}", refusal.0[0].title);
+            return Ok(Product { of_the_keepers: Some(what), ..self.produce(&[halt], planner).or(Err(refusal))? });
         }
         Err(refusal)
+    }
+
+    fn suspects<'a>(&self, readers: &[&'a Program], edit: &Edit) -> Option<Vec<Suspect<'a>>> {
+        readers.first()?;
+        let after = self.after(std::slice::from_ref(edit));
+        let ((programs, old), (_, new)) = (self.content.open_to_run().ok()?, after.open_to_run().ok()?);
+        let suspect = |&in_force: &&'a Program| {
+            let bind = |grid| Model::bind(in_force, &programs.grid_of(in_force, grid)).ok();
+            let halt = Halt::split(&in_force.source.text).1.unwrap_or_default();
+            Some(Suspect { in_force, halt, models: [bind(&old)?, bind(&new)?] })
+        };
+        readers.iter().map(suspect).collect()
     }
 
     /// The first that can run again.
     pub(super) fn resume(&self, planner: &mut Planner) -> Result<Product, Diagnostics> {
         let mut resumed = self.content.programs.halted().filter_map(|name| {
-            let edit = redeploy(&self.content, [name], |text| text.strip_suffix(HALTED).unwrap_or(text).to_owned());
+            let halted = self.content.programs.text_of(name)?;
+            let text = ProgramText { name: halted.name.clone(), text: Halt::split(&halted.text).0.to_owned() };
+            let edit = Edit::Deploy { programs: [(name.clone(), Some(Arc::new(text)))].into(), model: None };
             let product = self.produce(&[edit], planner).ok()?;
             Some(Product {
                 of_the_keepers: Some(format!("resume {name}, which can run with the facts again")),
@@ -60,8 +83,32 @@ impl Job {
     }
 }
 
-fn is_blamed(program: &Program, errors: &Diagnostics) -> bool {
-    errors.0.iter().flat_map(|error| &error.labels).any(|(source, ..)| *source == program.source)
+impl Suspect<'_> {
+    fn written(&self) -> &str {
+        Halt::split(&self.in_force.source.text).0
+    }
+
+    /// Its text, once the rule that these errors blame overlooks the change. If that does so already, they all do.
+    fn halted_for(&mut self, errors: &Diagnostics) -> Option<ProgramText> {
+        let (program, [old, new]) = (self.in_force, &self.models);
+        let mut labels = errors.0.iter().flat_map(|error| &error.labels);
+        let (_, span, _) = labels.find(|(source, ..)| Halt::split(&source.text).0 == self.written())?;
+        [program.culprit_at(*span), None].into_iter().find(|&it| self.halt.overlook(program, it, [old, new]))?;
+        Some(ProgramText { name: program.source.name.clone(), text: self.halt.after(self.written())? })
+    }
+
+    /// Whether the change holds some device, as a tag does, by a rule that does not overlook it.
+    fn is_held_further(&self) -> bool {
+        let Ok(mut program) = poletop_language::check(&self.in_force.source.name, self.written()) else { return false };
+        program.overlook(&self.halt);
+        let held = |output, model: &Model| {
+            let all = restraints(&program, model.for_program(&program), output).into_iter();
+            BTreeSet::from_iter(all.map(|it| (it.fact, it.held.map(|held| (held.device, held.value)))))
+        };
+        let [old, new] = &self.models;
+        let mut outputs = (0..program.relations.len()).filter(|&id| program.relations[id].has_setpoints());
+        outputs.any(|output| !held(output, new).is_subset(&held(output, old)))
+    }
 }
 
 fn reads(program: &Program, fact: &str) -> bool {
@@ -70,21 +117,18 @@ fn reads(program: &Program, fact: &str) -> bool {
 
 /// A warning for each halted program that reads what these edits change.
 pub(super) fn halted_readers(content: &Content, edits: &[Edit]) -> Vec<Diagnostic> {
-    let halted = content.programs.checked().iter().filter(|it| it.is_halted());
-    let readers = halted.filter(|it| edits.iter().any(|edit| content.changes_a_fact(edit, |fact| reads(it, fact))));
-    let warn = |it: &Program| {
-        Diagnostic::warning(format!("`{}` reads this, and is halted: it claims no more than its fail-safes", it.name))
-            .help("`poletop history` says why. It resumes as soon as it can run with the facts")
+    let is_changed = |it: &&Program| edits.iter().any(|edit| content.changes_a_fact(edit, |fact| reads(it, fact)));
+    let warn = |program: &Program| {
+        let (name, culprits) = (&program.name, Halt::split(&program.source.text).1?.culprits());
+        let mut warning =
+            Diagnostic::warning(format!("`{name}` reads this, and is halted: it claims no more than its fail-safes"));
+        for rule in program.rules.iter().filter(|it| culprits.contains(&Some(it.span.start))).take(1) {
+            warning = warning.at(&program.source, rule.span, "this goes on with the rows that it last ran with");
+        }
+        if culprits.contains(&None) {
+            warning = warning.help("all its rules go on with the rows that they last ran with");
+        }
+        Some(warning.help("`poletop history` says why. It resumes as soon as it can run with the facts"))
     };
-    readers.map(warn).collect()
-}
-
-fn redeploy<'a>(
-    content: &Content,
-    names: impl IntoIterator<Item = &'a ProgramName>,
-    rewrite: impl Fn(&str) -> String,
-) -> Edit {
-    let rewritten = |old: &Arc<ProgramText>| Arc::new(ProgramText { name: old.name.clone(), text: rewrite(&old.text) });
-    let programs = names.into_iter().map(|name| (name.clone(), content.programs.text_of(name).map(rewritten)));
-    Edit::Deploy { programs: programs.collect(), model: None }
+    content.programs.checked().iter().filter(is_changed).filter_map(warn).collect()
 }

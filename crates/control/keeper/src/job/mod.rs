@@ -9,6 +9,7 @@ mod leaving;
 mod moving;
 mod narrowing;
 mod patching;
+mod releasing;
 mod restoring;
 mod returning;
 mod sealing;
@@ -43,7 +44,7 @@ pub use self::sealing::Sealed;
 use self::sealing::Sealer;
 use self::sheets::FactSheets;
 pub use self::shelving::Shelved;
-pub(crate) use self::shelving::{ALL_BUT_ORDERS, consent_to, loss_of_effect, shelved};
+pub(crate) use self::shelving::{ALL_BUT_ORDERS, consent_to, loss_of_effect, shelved_or_released};
 pub use self::transfer::Transfer;
 pub use self::trial::check_central_run;
 use self::trial::{Trials, is_remade};
@@ -340,7 +341,8 @@ impl Job {
                     plan = planner.compiler.plan_all(programs, &grid, &self::options(&content), &|_, _| Ok(()))?;
                 }
                 if let Some(before) = before.filter(|_| is_stopped) {
-                    stopping::check(&before.compare(plan), &grid)?;
+                    let is_of_a_fact = edits.iter().any(Edit::is_a_put_or_a_delete);
+                    stopping::check(&before.compare(plan), &grid, if is_of_a_fact { programs } else { &[] })?;
                 }
                 let lot = if let [Edit::RevokeOperator(operator)] = edits { Some(operator.as_str()) } else { None };
                 let (mut entries, mut lineage) = (plan.entries.clone(), plan.lineage.clone());

@@ -40,7 +40,15 @@ pub(super) fn check(
     }
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
-    consent_to(shelved(before, &after), allowed)
+    consent_to(shelved_or_released(before, &after), allowed)
+}
+
+/// What the texts show, and then what only the devices' values do.
+pub fn shelved_or_released(before: &Content, after: &Content) -> Vec<Shelved> {
+    let mut all = shelved(before, after);
+    let is_unnamed = |fact: &str| !all.iter().any(|it| it.fact == fact && it.is_an_order);
+    all.extend(super::releasing::released(before, after, is_unnamed));
+    all
 }
 
 /// Refuses those that the operator has not allowed.

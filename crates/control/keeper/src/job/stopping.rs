@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_language::belonging::ids_of;
-use poletop_language::{Diagnostic, Diagnostics, Grid};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Program};
 use poletop_plan::overrides::Allowed;
 
 use super::before::Ports;
 
-pub(super) fn check([old, new]: &[Ports; 2], grid: &Grid) -> Result<(), Diagnostics> {
+/// A refusal points at the output's fail-safe in each of the `suspects`.
+pub(super) fn check([old, new]: &[Ports; 2], grid: &Grid, suspects: &[Program]) -> Result<(), Diagnostics> {
     // A device whose table is renamed is the same equipment.
     let fresh = new.iter().filter(|(key, _)| !old.contains_key(key));
     let renamed = BTreeMap::from_iter(fresh.map(|(&(name, device), port)| ((name, &device.id), port)));
@@ -32,7 +33,13 @@ pub(super) fn check([old, new]: &[Ports; 2], grid: &Grid) -> Result<(), Diagnost
         let title = format!("a stop holds `{name}` of {device} at {}, and this would {change}", in_words(held));
         let help =
             "keep it a leased output, with the `stop` value or the fail-safe that it has, or lift the stop first";
-        return Err(Diagnostic::error(title).help(help).into());
+        let mut error = Diagnostic::error(title).help(help);
+        for program in suspects {
+            if let Some(rule) = program.rules.iter().find(|it| it.failsafe && program.relations[it.head].name == name) {
+                error = error.at(&program.source, rule.span, "the stop goes by this fail-safe");
+            }
+        }
+        return Err(error.into());
     }
     Ok(())
 }

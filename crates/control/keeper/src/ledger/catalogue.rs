@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use poletop_language::{Diagnostics, HALTED, Program, Programs};
+use poletop_language::{Diagnostics, Halt, Program, Programs};
 use poletop_plan::{ProgramName, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,18 @@ pub struct Edition {
 
 impl Edition {
     fn is_halted(&self) -> bool {
-        self.text.as_ref().is_some_and(|it| it.text.ends_with(HALTED))
+        self.text.as_ref().is_some_and(|it| Halt::split(&it.text).1.is_some())
+    }
+
+    fn as_written(&self) -> Option<&str> {
+        self.text.as_ref().map(|it| Halt::split(&it.text).0)
+    }
+
+    /// Whether it does no more than halt the one before it, or resume that.
+    fn is_the_keepers_after(&self, earlier: &Edition) -> bool {
+        self.text != earlier.text
+            && (self.is_halted() || earlier.is_halted())
+            && self.as_written() == earlier.as_written()
     }
 }
 
@@ -79,17 +90,8 @@ impl Catalogue {
 
     /// The last that did more than halt it or resume it.
     pub fn last_edition_of(&self, name: &ProgramName) -> Option<&Edition> {
-        fn written(edition: &Edition) -> Option<&str> {
-            edition.text.as_ref().map(|it| it.text.strip_suffix(HALTED).unwrap_or(&it.text))
-        }
         let editions = self.editions_of(name);
-        let is_the_keepers =
-            |[old, new]: [&Edition; 2]| old.is_halted() != new.is_halted() && written(old) == written(new);
-        editions
-            .windows(2)
-            .rfind(|pair| !is_the_keepers([&pair[0], &pair[1]]))
-            .map(|pair| &pair[1])
-            .or(editions.first())
+        editions.windows(2).rfind(|it| !it[1].is_the_keepers_after(&it[0])).map(|it| &it[1]).or(editions.first())
     }
 
     pub fn halted(&self) -> impl Iterator<Item = &ProgramName> {
@@ -167,10 +169,11 @@ impl Catalogue {
     /// Keeps all that has been in force since the oldest deploy that is kept.
     pub(super) fn trim(&mut self, oldest: Revision) {
         for editions in self.editions.values_mut() {
-            let is_a_past_halt =
-                |it: &[Edition]| it[1].is_halted() && it[0].text == it[2].text && it[2].revision <= oldest;
+            let is_a_past_halt = |it: &[Edition]| {
+                it[2].revision <= oldest && it[1].is_halted() && it[0].as_written() == it[2].as_written()
+            };
             while let Some(at) = editions.windows(3).position(is_a_past_halt) {
-                editions.drain(at + 1..at + 3);
+                editions.drain(at + 1..at + 2 + usize::from(editions[at].text == editions[at + 2].text));
             }
             while editions.iter().filter(|it| !it.is_halted()).count() > EDITIONS_KEPT && editions[1].revision <= oldest
             {

@@ -288,7 +288,7 @@ impl Snapshot {
         let schedules = &super::Schedules::default();
         let overruled = overruled_anew(&overrides, contents.map(|content| Orders { content, schedules, now_s: 0 }));
         let lost = overruled.into_iter().map(|it| it.shelved).chain(escaped(&overrides, contents));
-        let facts = crate::job::shelved(&earlier.content, &self.content).into_iter();
+        let facts = crate::job::shelved_or_released(&earlier.content, &self.content).into_iter();
         facts.chain(lost).chain(self.schedules_dropped_since(earlier)).collect()
     }
 

@@ -522,7 +522,7 @@ fn a_deploy_sets_an_at_least_against_a_fact_only_with_leave() {
         let refusal = format!("the override feeder/f1 would raise {tagged}, which the fact `tag` holds at 0");
         cluster.assert_refuses(change.clone(), &refusal);
         cluster.save(change.shelving(vec!["tag".into()]));
-        cluster.save(rules(1));
+        cluster.save(rules(-1));
     }
 }
 

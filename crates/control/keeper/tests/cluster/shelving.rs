@@ -114,3 +114,32 @@ fn a_rule_that_no_longer_applies_to_a_saved_row_needs_consent() {
     cluster.save(with(&format!("{CAP} limit(F, Kw) if cap(F, Kw), F != \"f2\".")));
     cluster.save(with(&format!("{CAP} limit(Feeder, Most / 2) if cap(Feeder, Most).")));
 }
+
+#[test]
+fn a_rule_that_still_reads_a_tag_may_not_let_its_device_go() {
+    let tagged = |rule: &str| format!("fact tag(feeder) at feeder. limit(F, {rule}) if tag(F).");
+    let mut cluster = running(&tagged("0"));
+    cluster.save(put("tag feeder=f1"));
+    cluster.assert_refuses(with(&tagged("1")), "would no longer hold f1 at 0");
+    cluster.save(with(&tagged("3")).shelving(vec!["tag".into()]));
+    // A limit may be tuned for as long as it bites.
+    cluster.save(with(&tagged("4")));
+    cluster.assert_refuses(with(&tagged("9")), "--shelve tag");
+    cluster.save(with(&format!("{} limit(F, 2) if feeder(F, _).", tagged("9"))));
+}
+
+#[test]
+fn a_grid_model_may_not_take_a_device_from_under_a_tag_but_may_remove_it() {
+    let rules = "table bus(id; feeder, controller) at controller. table inverter(id; bus) at bus. fact tag(bus) at bus.
+        output cut(inverter; kw: number) at inverter take min. failsafe cut(I, 2) if inverter(I, _).
+        cut(I, 9) if inverter(I, _). cut(I, 0) if tag(B), inverter(I, B).";
+    let mut cluster = running(rules);
+    let inverters = &grid().sheets["inverter"];
+    let cell = |row, column| inverters.cell(row, inverters.column(column).unwrap());
+    let (id, bus, elsewhere) = (cell(0, "id"), cell(0, "bus"), cell(inverters.row_count() - 1, "bus"));
+    cluster.save(put(&format!("tag bus={bus}")));
+    let file = |text: String| [("inverter".to_owned(), text)].into();
+    let moved = Change::patch_grid(file(format!("id,bus\n{id},{elsewhere}\n")), Default::default());
+    cluster.assert_refuses(moved, &format!("would no longer hold {id} at 0"));
+    cluster.save(Change::patch_grid(Default::default(), file(format!("id\n{id}\n"))));
+}

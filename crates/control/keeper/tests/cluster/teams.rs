@@ -536,10 +536,11 @@ fn a_program_that_faults_on_anothers_fact_is_halted_until_it_can_run_again() {
 }
 
 #[test]
-fn a_fact_that_only_the_faulty_program_reads_is_refused() {
+fn a_fact_that_only_the_faulty_program_reads_is_refused_if_it_would_hold_no_device() {
     let mut cluster = Cluster::of_three_teams();
-    cluster.save(deploy("frail.rules", &(text("market", 4) + " limit(I, 1 / Kw) if market_cap(I, Kw).")));
-    cluster.assert_refuses(put("market_cap inverter=f1i0 kw=0"), "frail.rules");
+    let frail = "fact share(inverter; n: number) at inverter. limit(I, 1 / N) if share(I, N).";
+    cluster.save(deploy("frail.rules", &(text("market", 4) + frail)));
+    cluster.assert_refuses(put("share inverter=f1i0 n=0"), "frail.rules");
 }
 
 #[test]
@@ -551,6 +552,29 @@ fn a_programs_deploys_do_not_use_up_the_grids_rollback() {
     assert!(!cluster.has_a_note());
 }
 
+impl Cluster {
+    fn halted(&mut self) -> Vec<String> {
+        self.run_for(seconds(3));
+        Vec::from_iter(self.read().programs().halted().map(ToString::to_string))
+    }
+
+    /// By the reference, on the texts and the facts in force.
+    fn rows_of(&mut self, program: &str, relation: &str) -> Vec<String> {
+        let snapshot = self.read();
+        let (programs, grid) = snapshot.all_in_force().unwrap();
+        let program = programs.named(&name(program)).unwrap();
+        let model = poletop_language::Model::bind(program, &programs.grid_of(program, &grid)).unwrap();
+        let reference = poletop_reference::Reference::prepare(program, &model).unwrap();
+        let run = reference.evaluate(&Default::default());
+        match relation {
+            "failsafe" => {
+                run.setpoints().map(|it| format!("{} {:?}", it.device, run.failsafe(it.output, it.device))).collect()
+            }
+            _ => run.rows(program.relation_named(relation).unwrap()).iter().map(|row| format!("{row:?}")).collect(),
+        }
+    }
+}
+
 #[test]
 fn no_halt_does_without_a_failsafe_or_a_trip() {
     let latch = "state off(inverter; on: 0..1 starts 0) at inverter. limit(I, 0) if off(I, 1).";
@@ -560,6 +584,58 @@ fn no_halt_does_without_a_failsafe_or_a_trip() {
     {
         let mut cluster = Cluster::of_three_teams();
         cluster.save(deploy("frail.rules", &format!("{} {share} {rules}", text("market", 4))));
-        cluster.assert_refuses(put("thermal_cap inverter=f1i0 kw=0"), "frail.rules");
+        cluster.save(put("thermal_cap inverter=f1i0 kw=2"));
+        cluster.save(put("thermal_cap inverter=f1i1 kw=0.5"));
+        let seen = |cluster: &mut Cluster| ["failsafe", "share"].map(|it| cluster.rows_of("market", it));
+        let before = seen(&mut cluster);
+        for device in ["f1i0", "f1i1", "f1i2"] {
+            cluster.save(put(&format!("thermal_cap inverter={device} kw=0")));
+            assert_eq!((cluster.halted(), seen(&mut cluster)), (vec!["market".to_owned()], before.clone()));
+        }
+        cluster.save(put("thermal_cap inverter=f1i0 kw=4"));
+        assert!(cluster.rows_of("market", "share")[0].contains("0.25"));
     }
+}
+
+#[test]
+fn whatever_a_tag_breaks_it_is_saved_and_holds_its_inverter_even_in_the_program_that_it_halts() {
+    let tagged = "fact tag(inverter) at inverter. out(I) if tag(I). limit(I, 0) if out(I).";
+    let free = r#"free(sum 0) if inverter(_, _, _). free(sum 1) if inverter("f1i0", _, _), not out("f1i0")."#;
+    let faults = [
+        format!("{free} limit(I, 9 / N) if inverter(I, _, _), free(N)."),
+        format!("{free} failsafe limit(I, 1 / N) if inverter(I, _, _), free(N)."),
+        "big(sum 9e11) if out(_). big(sum 9e11) if tag(_). limit(I, 9) if inverter(I, _, _), big(_)."
+            .replace("9e11", "900000000000"),
+        "output bid(inverter; kw: number) at inverter. bid(I, 5) if inverter(I, _, _), not tag(I).
+            failsafe bid(I, 1) if inverter(I, _, _). failsafe bid(I, 0) if out(I)."
+            .to_owned(),
+        "up(I, max 1) if tag(I). up(I, max N) if tag(I), up(I, N). limit(I, N) if up(I, N).".to_owned(),
+    ];
+    for (fault, program) in faults.iter().flat_map(|it| [(it, "main"), (it, "market")]) {
+        let mut cluster = Cluster::of(3);
+        let heading = if program == "main" { "" } else { "program market." };
+        let text = format!("{heading} {SHARED} limit(I, 9) if inverter(I, _, _). {tagged} {fault}");
+        cluster.save(deploy("frail.rules", &text).shelving_all());
+        cluster.save(put("tag inverter=f1i0"));
+        assert_eq!(cluster.halted(), [program], "{fault}");
+        assert!(cluster.rows_of(program, "failsafe").contains(&"f1i0 Some(0.000000)".to_owned()), "{fault}");
+        cluster.save(delete("tag inverter=f1i0"));
+        assert!(cluster.halted().is_empty());
+    }
+}
+
+#[test]
+fn a_program_whose_stop_a_fact_would_widen_is_halted_until_the_lift() {
+    let mut cluster = Cluster::of_three_teams();
+    let bid = "fact thermal_cap(inverter; kw: number) at inverter. output bid(inverter; kw: number) at inverter.
+        failsafe bid(I, 1) if thermal_cap(I, _). failsafe bid(I, 2) if inverter(I, _, _), not thermal_cap(I, _).
+        bid(I, 5) if inverter(I, _, _).";
+    cluster.save(deploy("bid.rules", &format!("{} {bid}", text("market", 4))));
+    cluster.save(put("thermal_cap inverter=f1i0 kw=1"));
+    cluster.save(Change::Stop { reason: "an order".into() });
+    let before = cluster.rows_of("market", "failsafe");
+    cluster.save(delete("thermal_cap inverter=f1i0"));
+    assert_eq!((cluster.halted(), cluster.rows_of("market", "failsafe")), (vec!["market".to_owned()], before));
+    cluster.save(Change::lift("stop", false));
+    assert!(cluster.halted().is_empty());
 }
