@@ -24,13 +24,14 @@ So a driver tells its gateway of each change in what a device shows, which is on
 
 **Equipment that says nothing back.** To exit with 4 for it, as `stop` does, would fail every script that waits on a write-only switch, for good. So `--wait` waits for the best sign that each device can give:
 a read-back if it has one, or else an acknowledgement, or else that its client has read the line. Such a device is never called "in force". It is listed as delivered and not seen, and a power that belies it still gives 4.
+That was later taken back: a script that goes by the status took a tag for confirmed, so such a device now [gives 4 too](bugs/put-wait-exits-with-0-for-equipment-that-cannot-be-seen.md).
 
 **Which devices a fact is for.** A plan covers a whole site, so "the plan has changed" took in every neighbour. To run the reference before and after would be exact only for the readings of one moment.
-The rules are read instead: if every row that rests on the fact carries its first cell up to an output's device, only the devices that it names count. Otherwise all whose plans changed do, as before.
+The rules are read instead: if every row that rests on the fact carries its first cell up to an output's device, only the devices that it names count. Otherwise all whose plans changed did, until the ids were [followed through the tables too](bugs/put-wait-for-a-buses-tag-fails-for-a-dead-neighbour.md).
 
 **A count of devices** in a gateway's confirmation took one byte, and the names would take about ten for each device. A digest of the names takes five for each gateway.
 
 ## What is left
 
 `watch`, the console's tables and SCADA's points show a setpoint as `rule` from when it is written until its driver gives up on it. They share the driver's status with the verdict, and not its wait.
-To mark a value as doubtful until it is seen would make every point of a moving limit flicker.
+To mark a value as doubtful until it is seen would make every point of a moving limit flicker. So that is done [only under a long lease](bugs/watch-shows-a-tag-that-the-home-has-not-heard-of.md).

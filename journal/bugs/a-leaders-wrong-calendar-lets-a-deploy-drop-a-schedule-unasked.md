@@ -6,6 +6,6 @@
 
 **Cause.** `guard_schedules` in `crates/control/keeper/src/desk/schedules/guarding.rs` judges which rows have ended by the leader's calendar alone. A save of rows asks the operator's too.
 
-**Fix.** Open.
+**Fix.** Each change carries the time by its operator's calendar, and [nothing has ended unless both calendars say so](../two-calendars.md).
 
 **Test.** The story [`a_leaders_wrong_calendar_lets_a_deploy_drop_a_schedule_unasked`](../../testbed/checks/bugs/tests/clocks/a_leaders_wrong_calendar_lets_a_deploy_drop_a_schedule_unasked.py).

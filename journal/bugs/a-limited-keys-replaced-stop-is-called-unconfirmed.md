@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `replace_earlier_stops` (`crates/control/keeper/src/overrides/lifting.rs`) logs an ordinary lift, and the tools ask only about their own stop.
 
-**Fix.** Open.
+**Fix.** The command asks about the stop that has taken its place, and the keepers' warning says that it was replaced.
 
 **Test.** The story `a_limited_keys_replaced_stop_is_called_unconfirmed`, in `testbed/checks/bugs`.

@@ -8,6 +8,6 @@
 
 **Fix.** `poletop backup` writes the operator's time into the file too, and lifetimes age from the later of the two.
 
-**What is left.** The story still shows about one time in three, for the override alone. If the new keepers find it in the field before the restore arrives, `adopt` in `crates/control/keeper/src/overrides/adopting.rs` compares its end, which is by the old leader's calendar, with the new leader's, and lifts it. Its terms would have to carry how long it has left. A backup of an earlier release has only the leader's time. New keepers whose calendar is *ahead* still end lifetimes early.
+That left the override, if the new keepers found it in the field before the restore arrived: `adopt` compared the old leader's date for its end with the new leader's calendar. Now [the operators' calendars bear on both](../two-calendars.md).
 
 **Test.** The story `a_restore_ends_a_days_tag_if_the_keepers_calendars_differ`.

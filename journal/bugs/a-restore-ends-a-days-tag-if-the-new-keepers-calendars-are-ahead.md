@@ -6,6 +6,6 @@
 
 **Cause,** by that engineer's account. `recovery` in `crates/control/keeper/src/job/restoring.rs` takes the present from the new leader's calendar alone.
 
-**Fix.** Open.
+**Fix.** Each change carries the time by its operator's calendar, and [nothing has ended unless both calendars say so](../two-calendars.md).
 
 **Test.** The story [`a_restore_ends_a_days_tag_if_the_new_keepers_calendars_are_ahead`](../../testbed/checks/bugs/tests/restoring/a_restore_ends_a_days_tag_if_the_new_keepers_calendars_are_ahead.py).

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. Both ages in `recovery` (`crates/control/keeper/src/job/restoring.rs`) end at the new leader's calendar. The operator's is a witness only at the backup.
 
-**Fix.** Open.
+**Fix.** Each change carries the time by its operator's calendar, and [nothing has ended unless both calendars say so](../two-calendars.md).
 
 **Test.** The story `a_restore_ends_a_days_tag_if_the_new_keepers_calendars_are_fast`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause.** `lack_of_room_for` in `crates/control/keeper/src/room.rs` judges a restore while the leader also holds several copies of the request, which is the backup in hex. Nothing keeps that room free as changes are accepted, and only schedules are sent in parts.
 
-**Fix.** Open.
+**Fix.** A restore needs no margin, and the leader counts the request and its decoded content among the copies that it needs.
 
 **Test.** The story `full_keepers_have_no_memory_to_restore_their_own_backup`.

@@ -6,6 +6,8 @@
 
 **Cause,** by that engineer's account. A value that has been delivered is enough for equipment that cannot be read back ([verdicts](../verdicts.md)).
 
-**Fix.** Open.
+**Fix.** It exits with 4, as `stop` does, as soon as the value has been delivered.
+
+**Cost.** A script that waits on equipment which says nothing back must read `unseen` from `--json`.
 
 **Test.** The story [`put_wait_exits_with_0_for_equipment_that_cannot_be_seen`](../../testbed/checks/bugs/tests/core/put_wait_exits_with_0_for_equipment_that_cannot_be_seen.py).

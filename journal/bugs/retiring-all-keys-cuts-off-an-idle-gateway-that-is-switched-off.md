@@ -6,6 +6,6 @@
 
 **Cause,** by that engineer's account. The keepers cannot tell it from a gateway that was never installed (`crates/control/inspect/src/keys.rs`).
 
-**Fix.** Open.
+**Fix.** The command names the idle gateways that did not answer. It cannot refuse for their sake: a board that is off and one that was never installed both say nothing, and most grids have rows with no board. Such a gateway is let in again as soon as it has its new key.
 
 **Test.** The story [`retiring_all_keys_cuts_off_an_idle_gateway_that_is_switched_off`](../../testbed/checks/bugs/tests/restoring/retiring_all_keys_cuts_off_an_idle_gateway_that_is_switched_off.py).

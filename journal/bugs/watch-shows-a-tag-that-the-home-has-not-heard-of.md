@@ -6,6 +6,8 @@
 
 **Cause,** by that engineer's account. `watch` shows a setpoint from when it is written, and does not use the verdict that `why` and `--wait` do ([verdicts](../verdicts.md)).
 
-**Fix.** Open.
+**Fix.** Under a long lease, a setpoint that its equipment has yet to show, or contradicts, is in doubt for `watch`, and so invalid for SCADA. Under a lease of 2 s its driver gives up on it soon enough.
+
+**Cost.** Such a point is invalid from each step of its value until the device is next read. The console's tables have no mark for it yet.
 
 **Test.** The story [`watch_shows_a_tag_that_the_home_has_not_heard_of`](../../testbed/checks/bugs/tests/connectors/watch_shows_a_tag_that_the_home_has_not_heard_of.py).

@@ -51,7 +51,7 @@ impl Reaching {
             remark("warning: it has been undone meanwhile, and is NOT in force");
             reach = None;
         }
-        let is_in_force = reach.as_ref().is_some_and(is_whole);
+        let is_in_force = reach.as_ref().is_some_and(|it| is_whole(it) && it.unseen.is_empty());
         let shown = Shown { outcome: &outcome, reach };
         let printed = cluster.print(&shown, |it| it.reach.iter().flat_map(|reach| self.lines(reach)).collect());
         let status = exit_code(&outcome, told.and(printed));
@@ -99,6 +99,7 @@ impl Reaching {
     }
 }
 
+/// Each device has given all the sign that it can.
 fn is_whole(reach: &Reach) -> bool {
     reach.in_force == reach.devices && reach.not_current.is_none()
 }

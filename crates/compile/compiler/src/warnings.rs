@@ -18,6 +18,9 @@ use crate::scope::Scope;
 /// The share of an output's devices that counts as the whole grid.
 const NEARLY_ALL: f64 = 0.9;
 
+pub(crate) const HOW_TO_FIT: &str = "declare the boards' `link`, `kbit_s`, `cores` and `memory_mb` in controller.csv if they are better \
+    than this; to deploy it as it is, add --insist";
+
 /// What some scopes add to the warnings. Whether it is worth one depends on the rest of the grid.
 #[derive(Clone, Debug, Default)]
 pub struct Doubts {
@@ -222,9 +225,7 @@ fn costs(program: &Program, findings: &[&Findings], warnings: &mut Diagnostics) 
         let warning = Diagnostic::warning(title)
             .at(&program.source, program.rules[blame.rule].span, label)
             .help("`poletop explain` shows what each board computes and sends");
-        let help = "declare the boards' `link`, `kbit_s`, `cores` and `memory_mb` in controller.csv if they are better \
-                    than this; to deploy it as it is, add --insist";
-        unfit.0.extend(breaks_promises.then(|| Diagnostic { is_error: true, ..warning.clone() }.help(help)));
+        unfit.0.extend(breaks_promises.then(|| Diagnostic { is_error: true, ..warning.clone() }.help(HOW_TO_FIT)));
         warnings.push(warning);
     };
     let mut overloaded = BTreeMap::<Resource, (&Overload, usize)>::new();

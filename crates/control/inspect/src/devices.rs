@@ -80,7 +80,7 @@ impl Inspector {
             |is: fn(&Relation) -> bool| (0..program.relations.len()).filter(move |&id| is(&program.relations[id]));
         let readings = those(|it| it.kind.is_input()).map(|id| readings_table(program, id, picture, devices, &live));
         let setpoints = those(|it| it.kind.is_output() && it.has_setpoints())
-            .map(|id| setpoints_table(program, id, picture, devices));
+            .map(|id| setpoints_table(program, id, picture, devices).0);
         let dropped = atlas
             .dropped
             .iter()

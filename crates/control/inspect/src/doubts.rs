@@ -4,7 +4,7 @@ use poletop_language::{Kind, Relation, RelationId};
 use poletop_reference::Outline;
 use rustc_hash::FxHashSet;
 
-use crate::api::{Cell, Source, Table};
+use crate::api::Cell;
 use crate::readings::{Device, Live};
 use crate::selection::Keys;
 use crate::survey::Picture;
@@ -64,13 +64,6 @@ pub fn lacking<'w>(
 
 pub fn doubtful_readings(lacking: &[(RelationId, &str)]) -> Doubtful {
     lacking.iter().map(|&(_, device)| vec![Some(Cell::Text(device.to_owned()))]).collect()
-}
-
-/// Those that no gateway speaks for, and those that may not have reached the equipment.
-pub fn doubtful_setpoints(table: &Table) -> Doubtful {
-    let unsure = [Source::Presumed, Source::Unwritten].map(|source| Cell::Text(source.to_string()));
-    let rows = table.rows.iter().filter(|row| row.last().is_some_and(|source| unsure.contains(source)));
-    rows.map(|row| vec![row.first().cloned()]).collect()
 }
 
 pub fn cells(row: &Outline) -> Vec<Option<Cell>> {

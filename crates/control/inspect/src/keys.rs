@@ -34,14 +34,17 @@ impl Inspector {
         for (name, inquiry) in asked_apart {
             generations.insert(name, inquiry.survey().map(|survey| survey.key_generation.0));
         }
-        generations.extend(self.keys_of_the_idle(&picture));
+        let is_revoked = |name: &String| snapshot.revoked_names().any(|revoked| revoked == name);
+        let idle = self.keys_of_the_idle(&picture).into_iter().filter(|(name, _)| !is_revoked(name));
+        let (heard, silent): (Vec<_>, Vec<_>) = idle.partition(|(_, generation)| generation.is_some());
+        generations.extend(heard);
         for name in snapshot.revoked_names() {
             generations.remove(name);
         }
-        Ok(KeysInUse { generations })
+        Ok(KeysInUse { generations, idle_and_silent: silent.into_iter().map(|(name, _)| name).collect() })
     }
 
-    /// Of the gateways that run and have no work yet. Any row may have one, so a silent one cannot be told from none.
+    /// Of the gateways that have no work yet. Any row may have one, so a silent one cannot be told from none.
     fn keys_of_the_idle(&self, picture: &Picture) -> Vec<(String, Option<u32>)> {
         let (world, mut homes) = (picture.world, BTreeMap::new());
         let cell = |table: &str, id: &str, column: &str| {
@@ -60,8 +63,8 @@ impl Inspector {
             Some((NodeId::of(name), world.index_of(home.home_site())?, Some(home)))
         };
         let idle = self.ask_the_idle(picture, homes.iter().filter_map(placed));
-        let generation =
-            |name: &String| Some((name.clone(), Some(idle.report(NodeId::of(name))?.report.key_generation.0)));
-        homes.into_keys().filter_map(generation).collect()
+        let with_its_key =
+            |name: &String| (name.clone(), idle.report(NodeId::of(name)).map(|it| it.report.key_generation.0));
+        homes.into_keys().map(with_its_key).collect()
     }
 }

@@ -6,6 +6,7 @@
 
 pub mod api;
 mod atlas;
+mod bearing;
 mod census;
 mod cut;
 mod devices;

@@ -11,7 +11,7 @@ use poletop_language::{Kind, Role};
 use poletop_plan::vocabulary::VOLTAGE;
 
 use crate::api::{Cell, Freshness, GridModel, KeyAge, ModelQuery, Relations, Rows, Table};
-use crate::doubts::{ages, devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
+use crate::doubts::{ages, devices_behind, doubtful_readings, kind_to_show, lacking};
 use crate::feeders::{feeder_with, model_of};
 use crate::naming::Found;
 use crate::selection::Keys;
@@ -100,11 +100,7 @@ impl Inspector {
         let lacking = lacking(prepared, &devices, &picture, &live);
         let (mut table, mut doubtful) = match kind_to_show(relation) {
             Kind::Input { .. } => (readings_table(program, id, &picture, &devices, &live), doubtful_readings(&lacking)),
-            Kind::Output { .. } => {
-                let table = setpoints_table(program, id, &picture, &devices);
-                let doubtful = doubtful_setpoints(&table);
-                (table, doubtful)
-            }
+            Kind::Output { .. } => setpoints_table(program, id, &picture, &devices),
             _ => evaluated_table(prepared, id, &live.for_reference(prepared), &lacking),
         };
         table.name = name.to_owned();

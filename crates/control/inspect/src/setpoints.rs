@@ -10,6 +10,7 @@ use poletop_protocol::report::{self, OutputReport, Report};
 
 use crate::api::{Bound, Setpoint, Source};
 use crate::survey::Picture;
+use crate::verdict::Verdict;
 use crate::world::{Atlas, Gateway, Output, Port, SiteIndex};
 
 /// A [`Setpoint`] whose value may not be known: the driver could not write it, or it is declared `hold` and has had none.
@@ -23,6 +24,8 @@ pub struct Standing {
     pub revision: u64,
     /// Whether its gateway has spoken of it.
     pub is_reported: bool,
+    /// Its equipment has yet to show this value, and may have another for the rest of a long lease.
+    pub is_unconfirmed: bool,
 }
 
 impl Standing {
@@ -33,7 +36,15 @@ impl Standing {
 
 impl From<Setpoint> for Standing {
     fn from(Setpoint { value, source, version, revision }: Setpoint) -> Standing {
-        Standing { value: Some(value), number: None, source, version, revision, is_reported: false }
+        Standing {
+            value: Some(value),
+            number: None,
+            source,
+            version,
+            revision,
+            is_reported: false,
+            is_unconfirmed: false,
+        }
     }
 }
 
@@ -79,8 +90,17 @@ impl Output {
             .filter(|_| reported.is_none_or(|it| it.written.is_none()) && !may_stand())
             .map(|failsafe| bounds.bound(failsafe).to_f64());
         let (revision, is_reported) = (self.latest_revision().0, reported.is_some());
-        let mut standing =
-            Standing { value: failsafe, number: None, source: Source::Presumed, version: 0, revision, is_reported };
+        let is_untaken = |it| matches!(Verdict::at_the_equipment(it), Verdict::Untaken | Verdict::Contradicted);
+        let is_unconfirmed = reported.filter(|it| it.written.is_some()).is_some_and(is_untaken) && may_stand();
+        let mut standing = Standing {
+            value: failsafe,
+            number: None,
+            source: Source::Presumed,
+            version: 0,
+            revision,
+            is_reported,
+            is_unconfirmed,
+        };
         let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
             return (!self.is_state()).then_some(standing);
         };

@@ -7,7 +7,7 @@ use poletop_plan::Command;
 use poletop_protocol::report::Reading;
 use rustc_hash::FxHashMap;
 
-use crate::api::{self, Cell, CommandKind, Table};
+use crate::api::{self, Cell, CommandKind, Source, Table};
 use crate::doubts::{Doubtful, cells};
 use crate::readings::{Device, Live};
 use crate::setpoints::Standing;
@@ -98,7 +98,8 @@ pub fn split_command(command: &Command) -> (CommandKind, &[Number]) {
     }
 }
 
-pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device]) -> Table {
+/// With those that no gateway speaks for, and those that may not have reached the equipment.
+pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device]) -> (Table, Doubtful) {
     let output = &program.relations[id];
     let all = devices
         .iter()
@@ -109,9 +110,12 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
         .flat_map(|site| picture.setpoints(site));
     let in_force: FxHashMap<_, _> =
         all.filter(|(port, _)| *port.0 == output.name).map(|(port, it)| (&port.1, it)).collect();
-    let row = |device: &Device| Some(setpoint_row(device.id, *in_force.get(device.id)?, output.is_numbered()));
-    let rows = devices.iter().filter(|device| device.relation == id).filter_map(row).collect();
-    Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }
+    let wanted = devices.iter().filter(|it| it.relation == id).filter_map(|it| Some((it.id, *in_force.get(it.id)?)));
+    let is_unsure = |it: &Standing| it.is_unconfirmed || matches!(it.source, Source::Presumed | Source::Unwritten);
+    let unsure = wanted.clone().filter(|(_, standing)| is_unsure(standing));
+    let doubtful = unsure.map(|(device, _)| vec![Some(Cell::Text(device.to_string()))]).collect();
+    let rows = wanted.map(|(device, standing)| setpoint_row(device, standing, output.is_numbered())).collect();
+    (Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }, doubtful)
 }
 
 /// Of the devices that are wanted, by id. A value is in doubt unless its gateway says that it was written, and is then left out

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_keeper::Snapshot;
-use poletop_language::{Expr, HeadTerm, Model, Number, Program, RelationId, Role, Term, Type};
+use poletop_language::{Model, Number, Program, RelationId, Role, Type};
 use poletop_plan::{ProgramName, Revision};
 use poletop_reference::restraints;
 
+use crate::bearing::{Among, devices_borne_on};
 use crate::world::{Atlas, Port, SiteIndex};
 use crate::{Error, Inspector};
 
@@ -15,8 +16,8 @@ pub struct Touched<'s> {
     fact: &'s str,
     /// The first cells of its rows.
     ids: BTreeSet<&'s str>,
-    /// Set if a row can affect only the device that it names: those of the device's outputs and states that it can.
-    own_outputs: Option<BTreeSet<&'s str>>,
+    /// The outputs and states that the rows can affect, each with its devices. `None` if that cannot be told.
+    borne_on: Option<Vec<(&'s str, Among<'s>)>>,
     /// Whether it can end a program's claim on a device that another goes on setting, and whose plans then stay as they are.
     may_end_a_claim: bool,
     /// Whether some rule that moves a state reads it.
@@ -38,9 +39,10 @@ impl<'s> Touched<'s> {
         let (fact, keys) = snapshot.keys_changed_by(revision)?;
         let readers = Vec::from_iter(atlas.programs.iter().filter_map(|it| Some((it, it.relation_named(fact)?))));
         let first = readers.first().and_then(|&(program, fact)| program.relations[fact].columns.first());
-        let ids = first.and_then(|first| keys.iter().map(|key| key.get(&first.name).map(String::as_str)).collect());
-        let each = readers.iter().map(|&(program, fact)| own_outputs(program, fact).filter(|_| ids.is_some()));
-        let own_outputs = each.collect::<Option<Vec<_>>>().map(|each| each.into_iter().flatten().collect());
+        let ids: Among =
+            first.and_then(|first| keys.iter().map(|key| key.get(&first.name).map(String::as_str)).collect());
+        let each = readers.iter().map(|&(program, fact)| devices_borne_on(program, &atlas.deployed, fact, ids.clone()));
+        let borne_on = each.collect::<Option<Vec<_>>>().map(|each| each.concat());
         let covers_by_it = |&(program, fact): &(&Program, RelationId)| {
             let read = program.rules.iter().filter(|rule| rule.failsafe).flat_map(|rule| rule.reads());
             !program.name.is_main() && program.relations_behind(read.map(|atom| atom.relation)).contains(&fact)
@@ -50,41 +52,18 @@ impl<'s> Touched<'s> {
             let commands = (0..program.relations.len()).filter_map(|it| program.commands_of(it));
             program.relations_behind(commands).contains(&fact)
         });
-        Some(Touched { fact, ids: ids.unwrap_or_default(), own_outputs, may_end_a_claim, moves_a_state })
+        Some(Touched { fact, ids: ids.unwrap_or_default(), borne_on, may_end_a_claim, moves_a_state })
     }
 
     /// `is_replanned` if some plan of the output has changed since.
     pub fn includes(&self, (output, device): &Port, is_replanned: bool) -> bool {
-        match &self.own_outputs {
-            Some(outputs) => outputs.contains(&**output) && self.ids.contains(&**device),
-            None => is_replanned || self.may_end_a_claim,
-        }
+        let may_have_changed = is_replanned || self.may_end_a_claim;
+        let Some(borne_on) = &self.borne_on else { return may_have_changed };
+        borne_on.iter().filter(|(name, _)| **name == **output).any(|(_, devices)| match devices {
+            Some(devices) => devices.contains(&**device) && (may_have_changed || self.ids.contains(&**device)),
+            None => may_have_changed,
+        })
     }
-}
-
-/// `None` unless each row that rests on a row of the fact carries that row's first cell, up to an output's device.
-fn own_outputs(program: &Program, fact: RelationId) -> Option<Vec<&str>> {
-    let (mut carriers, mut pending) = (BTreeMap::from([(fact, 0)]), vec![fact]);
-    while let Some(relation) = pending.pop() {
-        let readers = program.rules.iter().flat_map(|rule| rule.reads().map(move |atom| (rule, atom)));
-        for (rule, atom) in readers.filter(|(_, atom)| atom.relation == relation) {
-            let &Term::Variable(id) = atom.terms.get(carriers[&relation])? else { return None };
-            let column =
-                rule.terms.iter().position(|it| matches!(it, HeadTerm::Expr(Expr::Variable(it)) if *it == id))?;
-            let state =
-                if let Role::Commands { state } = program.relations[rule.head].role { Some(state) } else { None };
-            for head in state.into_iter().chain([rule.head]) {
-                match carriers.insert(head, column) {
-                    None => pending.push(head),
-                    Some(other) if other != column => return None,
-                    Some(_) => {}
-                }
-            }
-        }
-    }
-    let set = carriers.into_iter().map(|(id, column)| (&program.relations[id], column));
-    let set = set.filter(|(it, _)| it.has_setpoints() || it.is_state());
-    set.map(|(it, column)| (column == 0).then_some(&*it.name)).collect()
 }
 
 impl Inspector {
@@ -137,26 +116,5 @@ impl Inspector {
             }
         }
         Ok(all)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_row_touches_only_its_own_device_unless_some_rule_takes_it_further() {
-        let outputs = |rules: &str| {
-            let text = format!(
-                "table unit(id; controller) at controller. fact tag(unit) at unit. output out(unit; n: number) at unit take min.
-                failsafe out(U, 1) if unit(U, _). {rules}"
-            );
-            let program = poletop_language::check("tag.rules", &text).unwrap();
-            own_outputs(&program, program.relation_named("tag").unwrap()).map(|it| it.join(" "))
-        };
-        assert_eq!(outputs("out(U, 0) if tag(U).").as_deref(), Some("out"));
-        assert_eq!(outputs("free(C, U) if unit(U, C), not tag(U). out(U, 5) if free(_, U).").as_deref(), Some("out"));
-        assert_eq!(outputs("out(V, 0) if tag(U), unit(U, C), unit(V, C)."), None);
-        assert_eq!(outputs("tags(C, count) if tag(U), unit(U, C). out(U, N) if unit(U, C), tags(C, N)."), None);
     }
 }

@@ -333,12 +333,34 @@ pub struct Request {
     pub signature: Vec<u8>,
     /// What the operator's key is limited to, if it is.
     pub remit: Option<Remit>,
+    /// When it was first sent, if its client has said.
+    pub dated: Option<Dated>,
+}
+
+/// By the calendar of the operator's machine.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Dated {
+    pub unix_ms: u64,
+    /// Two dates can be put in order only if this is the same. It is 0 if the machine has no such number.
+    pub machine: u64,
 }
 
 impl Request {
     /// For a driver that has no operators to tell apart.
     pub fn unsigned(id: impl Into<String>, change: Change) -> Request {
-        Request { id: id.into(), change, operator: "operator".to_owned(), signature: Vec::new(), remit: None }
+        Request {
+            id: id.into(),
+            change,
+            operator: "operator".to_owned(),
+            signature: Vec::new(),
+            remit: None,
+            dated: None,
+        }
+    }
+
+    /// Whatever the leader's calendar reads, nothing has ended unless the operator's says so too.
+    pub(crate) fn present_s(&self, leaders_s: u64) -> u64 {
+        self.dated.map_or(leaders_s, |it| leaders_s.min(it.unix_ms / 1_000))
     }
 }
 

@@ -82,6 +82,10 @@ impl Size {
         COPIES * self.encoded + DECODED_COPIES * self.overhead
     }
 
+    pub fn decoded(self) -> usize {
+        self.encoded + self.overhead
+    }
+
     pub fn of_rows(totals: Totals) -> Size {
         Size { encoded: totals.encoded_bytes, overhead: totals.overhead_bytes }
     }

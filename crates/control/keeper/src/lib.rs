@@ -53,7 +53,7 @@ use std::io;
 use std::time::Duration;
 
 pub use backup::{Backup, BackupDraft};
-pub use change::{Change, ProgramText, Request, spell};
+pub use change::{Change, Dated, ProgramText, Request, spell};
 pub use chores::{Chore, Done};
 pub use desk::{ListedRow, SavedSchedules, ScheduleInForce};
 pub use disk::DISK_FORMAT;

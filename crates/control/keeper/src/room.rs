@@ -75,6 +75,10 @@ impl Keeper {
         let after = Footprint { content: Size::of_content(&content), overrides: before.overrides + gained, ..before };
         let grows = adds_rows || gained.encoded > 0 || after.content.encoded > before.content.encoded + SMALL_BYTES;
         let needs = needs_of_an_entry(encoded_size(edit)).max(if grows { after.needs_beyond(before) } else { 0 });
+        if let Change::Restore { text, .. } = &request.change {
+            // It was accepted with its margin once. Two of the copies that a follower needs, the leader has already.
+            return self.lack_beyond(needs, text.len() + after.content.decoded());
+        }
         let Some(lack) = self.lack_of(if is_urgent { needs } else { with_a_margin(needs) }) else {
             return self.beyond_its_share(held).filter(|_| adds_rows);
         };
@@ -87,7 +91,7 @@ impl Keeper {
 
     /// `held` is what the rows of a limited key would need.
     fn beyond_its_share(&self, held: usize) -> Option<String> {
-        let share = FEW_ROWS_BYTES.max(self.spare_at_a_majority().0 / 2);
+        let share = FEW_ROWS_BYTES.max(self.spare_at_a_majority(0).0 / 2);
         (held > share).then(|| {
             format!(
                 "error: this key is limited, and its rows would need more than half of the keepers' spare memory, or {:.1} MB\n\
@@ -100,7 +104,7 @@ impl Keeper {
     /// For rows that are not judged one by one, and so must leave the margin alone.
     pub(crate) fn room_beside_the_margin(&self) -> usize {
         let footprint = self.footprint();
-        self.spare_at_a_majority().0.saturating_sub(with_a_margin(footprint.needs_beyond(footprint)))
+        self.spare_at_a_majority(0).0.saturating_sub(with_a_margin(footprint.needs_beyond(footprint)))
     }
 
     /// As for an edit, for an entry of so many bytes, which leads to these schedules.
@@ -127,7 +131,12 @@ impl Keeper {
     }
 
     fn lack_of(&self, needs: usize) -> Option<String> {
-        let (spare, keeper) = self.spare_at_a_majority();
+        self.lack_beyond(needs, 0)
+    }
+
+    /// This leader `holds` so much of that already.
+    fn lack_beyond(&self, needs: usize, holds: usize) -> Option<String> {
+        let (spare, keeper) = self.spare_at_a_majority(holds);
         (needs > spare).then(|| {
             let [needs, spare] = [needs, spare].map(|bytes| bytes as f64 / 1e6);
             format!(
@@ -138,8 +147,8 @@ impl Keeper {
     }
 
     /// What this leader has to spare, or less if a majority of the keepers that answer it have not. With who has that little.
-    fn spare_at_a_majority(&self) -> (usize, &str) {
-        let (own, voters) = ((self.memory.spare(), &*self.name), &self.ledger().seats.voters);
+    fn spare_at_a_majority(&self, holds: usize) -> (usize, &str) {
+        let (own, voters) = ((self.memory.spare().saturating_add(holds), &*self.name), &self.ledger().seats.voters);
         let others = voters.iter().map(|seat| &seat.keeper).filter(|it| it.id() != self.me && self.is_active(it.id()));
         let said = |keeper: NodeId| self.peers.get(&keeper).and_then(|peer| peer.spare);
         // One that has restarted with plenty says no more.

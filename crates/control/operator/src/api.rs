@@ -24,6 +24,8 @@ pub const WITHIN_MS: &str = "poletop-within-ms";
 /// A header of a change: for how many milliseconds its client had been sending it when it opened the connection. By this a
 /// lift spares the overrides given since, however long the link has held it.
 pub const AGE_MS: &str = "poletop-age-ms";
+/// A header of a change: the two numbers of its [`poletop_keeper::Dated`], with a space between.
+pub const DATED: &str = "poletop-dated";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

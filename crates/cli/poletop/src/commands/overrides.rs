@@ -5,7 +5,7 @@ use anyhow::bail;
 use poletop_language::counted;
 use poletop_language::leave::ALL_OTHERS;
 use poletop_operator::api::{Confirmations, LeftRunning, OverrideInForce, STOP};
-use poletop_operator::{Change, HOW_TO_OVERRULE, Outcome, new_request_id, printable};
+use poletop_operator::{Change, Client, HOW_TO_OVERRULE, Outcome, new_request_id, printable};
 use serde::Serialize;
 
 use crate::cluster::{Cluster, local_time, span};
@@ -130,12 +130,26 @@ fn save_and_confirm(Saving { cluster, id, .. }: Saving, mut change: Change) -> a
     let id = client.id_of_override(&request_id, &change);
     let mut printed =
         if cluster.json { Ok(true) } else { cluster.print(&(), |()| Vec::from_iter(tell(&outcome, &what, false))) };
-    let asked = (!matches!(outcome, Outcome::Refused { .. })).then(|| client.confirmations(&id)).transpose();
+    let asked =
+        (!matches!(outcome, Outcome::Refused { .. })).then(|| confirmations_of(&client, &id, &change)).transpose();
     let confirmations = asked.inspect_err(|why| remark(&format!("NO DEVICE HAS CONFIRMED IT: {why}"))).ok().flatten();
     let shown = Confirmed { what: &outcome, confirmations };
     printed = printed.and(cluster.print(&shown, |it| it.confirmations.iter().flat_map(confirmation_lines).collect()));
     let status = exit_code(&outcome, printed);
     Ok(if matches!(outcome, Outcome::Saved { .. }) && !shown.is_confirmed() { UNCONFIRMED.into() } else { status })
+}
+
+/// A limited key has only its latest stop, which then answers for those that it has replaced.
+fn confirmations_of(client: &Client, id: &str, change: &Change) -> Result<Confirmations, poletop_operator::Error> {
+    let (own, me) = (client.confirmations(id), client.identity());
+    if own.as_ref().is_ok_and(Confirmations::is_whole) || me.remit.is_none() || !matches!(change, Change::Stop { .. }) {
+        return own;
+    }
+    let listed = client.overrides().map(|it| it.overrides).unwrap_or_default();
+    match &Vec::from_iter(listed.iter().filter(|it| it.name == STOP && it.owner == me.name))[..] {
+        [later] if later.id != id => client.confirmations(&later.id),
+        _ => own,
+    }
 }
 
 fn is_overruling_confirmed(outcome: &Outcome) -> bool {

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
+use poletop_inspect::api::KeysInUse;
 use poletop_operator::{Change, Client, printable};
 use poletop_setup::init::{Issued, Keys, Layout};
 
@@ -115,10 +116,10 @@ impl Retire {
     /// calling a node an operator spares it no check.
     fn check_the_nodes(&self) -> Result<()> {
         let client = self.saving.client()?;
-        let mut old = match client.keys() {
+        let KeysInUse { generations: mut old, mut idle_and_silent } = match client.keys() {
             Err(_) if self.force => return Ok(()),
             Err(_) if self.operator && !self.is_of_a_keeper(&client)? => return Ok(()),
-            found => found.context("the nodes cannot be asked for their keys, so this needs --force")?.generations,
+            found => found.context("the nodes cannot be asked for their keys, so this needs --force")?,
         };
         if let Some(name) = &self.name {
             old.retain(|node, _| node == name);
@@ -126,6 +127,13 @@ impl Retire {
                 !old.is_empty() || self.force || self.operator,
                 "the program in force has no controller or gateway {name}. For an operator add --operator, and for a \
                  gateway that it does not use, --force"
+            );
+        }
+        idle_and_silent.retain(|_| self.all);
+        if !idle_and_silent.is_empty() {
+            eprintln!(
+                "warning: these gateways have no work, and do not answer. Any that is installed needs its new key before a program uses it: {}",
+                printable(&some_of(&idle_and_silent))
             );
         }
         old.retain(|_, generation| *generation < Some(self.below));

@@ -75,7 +75,7 @@ fn lines(Rows { not_current, revision, table, doubtful, unknown, freshness, .. }
     if !doubtful.is_empty() {
         let keys: Vec<_> = doubtful.iter().map(|row| key_of(row)).collect();
         lines.push(format!(
-            "IN DOUBT: for want of a reading, or by a fault, rows may be wrong or absent for {}",
+            "IN DOUBT: for want of a reading or a confirmation, or by a fault, rows may be wrong or absent for {}",
             some_of(&keys)
         ));
     }

@@ -11,6 +11,7 @@ use super::{BUSIEST_SHOWN, Bill, LinkModel, Load};
 use crate::Plan;
 use crate::cost::{bills, load};
 use crate::standbys::Hosting;
+use crate::warnings::HOW_TO_FIT;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Together {
@@ -22,6 +23,9 @@ pub struct Together {
     pub gateways: Vec<Bill>,
     /// The worst board for each thing that the promises need, and the gateway that is furthest beyond its data plan.
     pub excesses: Vec<String>,
+    /// So many of those, which come first, are of boards.
+    #[serde(skip)]
+    overloads: usize,
 }
 
 impl Together {
@@ -52,12 +56,25 @@ impl Together {
         let mut busiest = Vec::from_iter(shown().map(|(_, load)| load.clone()));
         busiest.sort_by(|a, b| b.all_bytes_per_s().total_cmp(&a.all_bytes_per_s()));
         busiest.truncate(BUSIEST_SHOWN);
-        Some(Together { programs: programs.len(), site: site.map(str::to_owned), busiest, gateways, excesses })
+        Some(Together {
+            programs: programs.len(),
+            site: site.map(str::to_owned),
+            busiest,
+            gateways,
+            excesses,
+            overloads: unmet.len(),
+        })
     }
 
     pub fn warnings(&self) -> Diagnostics {
         let warn = |excess| Diagnostic::warning(format!("under these {} programs together, {excess}", self.programs));
         Diagnostics(self.excesses.iter().map(warn).collect())
+    }
+
+    /// Those of the warnings that break the promises, as errors.
+    pub fn unfit(&self) -> Diagnostics {
+        let errors = self.warnings().0.into_iter().take(self.overloads).map(|it| Diagnostic { is_error: true, ..it });
+        Diagnostics(errors.map(|error| error.help(HOW_TO_FIT)).collect())
     }
 }
 

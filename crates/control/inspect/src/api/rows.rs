@@ -68,7 +68,7 @@ pub struct Rows {
     pub table: Table,
     /// The first cells of each row that may be wrong or wrongly absent, because it could depend on a site that was not
     /// heard, on a required reading that is missing or out of its range, or on a rule that had a fault. So is a setpoint
-    /// that is only presumed. `null` stands for a cell that only readings can tell.
+    /// that is only presumed, or unconfirmed under a long lease. `null` stands for a cell that only readings can tell.
     #[serde(default)]
     pub doubtful: Vec<Vec<Option<Cell>>>,
     /// Why none of its rows could be worked out, if so. There are then none in the table, and all are in doubt.

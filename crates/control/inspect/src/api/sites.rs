@@ -192,4 +192,7 @@ impl std::fmt::Display for SiteState {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeysInUse {
     pub generations: BTreeMap<String, Option<u32>>,
+    /// The gateways with no work that did not answer. Each may be switched off, or never have been installed.
+    #[serde(default)]
+    pub idle_and_silent: Vec<String>,
 }

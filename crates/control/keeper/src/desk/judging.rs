@@ -160,8 +160,7 @@ impl Keeper {
 
     /// No other change is judged meanwhile.
     pub(super) fn guard_overrides(&mut self, batch: Vec<Asked>, result: Result<Product, String>) {
-        let guard =
-            result.as_ref().ok().and_then(|product| self.guard_of_overrides(&batch[0].1.change, &product.edits));
+        let guard = result.as_ref().ok().and_then(|product| self.guard_of_overrides(&batch[0].1, &product.edits));
         let Some(guard) = guard else { return self.guard_schedules(batch, result) };
         self.desk.job = Some((Purpose::Judge(batch), self.now));
         self.chore(

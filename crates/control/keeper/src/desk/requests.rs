@@ -61,6 +61,7 @@ impl Requests {
 impl Keeper {
     /// Asks for a change. [`Action::Answer`] says what became of it.
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
+        self.note_calendar(&request);
         let oversize = || request.change.check_size().err().map(|reason| Answer::Refused { reason });
         let settled = self.settled(&request).or_else(oversize);
         if settled.is_none() && request.change.is_of_an_override() {

@@ -28,6 +28,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_compiler::explain::{LinkModel, Together};
 use poletop_compiler::{Options, Plan};
 use poletop_language::leave::is_unwritten;
 use poletop_language::{Diagnostics, Model, Program};
@@ -366,8 +367,17 @@ impl Job {
                     oversized.map_or(Ok(()), Err)?;
                 }
                 product.slices = Some(sealed);
+                product.unfit = plan.unfit.clone();
                 if edits.iter().any(Edit::is_deploy) {
                     let mut warnings = plan.warnings.clone();
+                    // This walks the whole grid, so a patch is spared it.
+                    let is_summed = plan.unfit.is_empty() && !matches!(edits, [Edit::Patch { .. }]);
+                    if let Some(sum) =
+                        is_summed.then(|| Together::new(programs, plan, None, LinkModel::STANDARD)).flatten()
+                    {
+                        warnings.0.extend(sum.warnings().0);
+                        product.unfit = sum.unfit();
+                    }
                     warnings.0.extend(programs.warnings.0.iter().cloned());
                     warnings
                         .0
@@ -399,7 +409,6 @@ impl Job {
                 if edits.iter().any(Edit::is_rollback) && programs.iter().any(is_untried) {
                     product.warnings += UNTRIED;
                 }
-                product.unfit = plan.unfit.clone();
                 product.is_afresh = planner.compiler.kept_scopes() == 0;
             }
         }

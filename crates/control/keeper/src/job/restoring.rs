@@ -56,7 +56,7 @@ fn with_addresses_of(keepers: &[Contact], model: &Arc<GridModel>) -> Result<Arc<
 impl Job {
     pub(super) fn restore(&mut self, request: &Request, planner: &mut Planner) -> Result<Product, Diagnostics> {
         let Change::Restore { name, text, leave, .. } = &request.change else { unreachable!("it is a restore") };
-        let (mut recovery, mut overdue) = self.recovery(name, text, leave, &request.operator)?;
+        let (mut recovery, mut overdue) = self.recovery(name, text, leave, request)?;
         add_operator_revocations(&mut self.operator_revocations, &recovery.operator_revocations);
         let (all, mut ended) = (recovery.base.facts.clone(), 0);
         let mut without = |puts: &[Revision]| {
@@ -90,18 +90,19 @@ impl Job {
         name: &str,
         text: &str,
         leave: &Leave,
-        operator: &str,
+        request: &Request,
     ) -> Result<(Recovery, BTreeMap<String, Vec<Revision>>), Diagnostics> {
         let in_file = |why: String| Diagnostic::error(format!("{name} {why}"));
         let backup = Backup::parse(text).map_err(in_file)?;
         let BackupDraft(theirs, taken) = backup.open().map_err(in_file)?;
         let (own, age) = (&*self.content, Duration::from_secs(self.unix_s).saturating_sub(taken.wall));
-        // Boards with no time service are slow, and in doubt a lifetime lasts longer.
-        let aged = age.min(Duration::from_secs(self.unix_s.saturating_sub(backup.operators_unix_s)));
+        // Any one calendar may be wrong, and in doubt a lifetime lasts longer.
+        let taken_at = taken.wall.max(Duration::from_secs(backup.operators_unix_s));
+        let aged = Duration::from_secs(request.present_s(self.unix_s)).saturating_sub(taken_at);
         let Some((deploy, model)) = theirs.content.in_force() else {
             return Err(in_file("has no program".into()).into());
         };
-        if let Some(reason) = theirs.content.bars(operator) {
+        if let Some(reason) = theirs.content.bars(&request.operator) {
             return Err(Diagnostic::error(format!("{reason}, as {name} shows")).into());
         }
 

@@ -153,14 +153,14 @@ impl Job {
 /// A deploy with its grid taken out, and that grid as a patch to the model in force.
 fn without_grid(task: &Task, content: &Content) -> Option<(Task, ModelPatch)> {
     let Task::Changes(requests) = task else { return None };
-    let [Request { id, change, operator, signature, remit }] = &requests[..] else { return None };
+    let [Request { id, change, operator, signature, remit, dated }] = &requests[..] else { return None };
     let Change::Deploy { program, beside, grid: Some(files), insist, leave, based_on, shelve } = change else {
         return None;
     };
     let (program, beside, leave, shelve) = (program.clone(), beside.clone(), leave.clone(), shelve.clone());
     let change = Change::Deploy { program, beside, grid: None, insist: *insist, leave, based_on: *based_on, shelve };
     let (operator, signature, remit) = (operator.clone(), signature.clone(), remit.clone());
-    let request = Request { id: id.clone(), change, operator, signature, remit };
+    let request = Request { id: id.clone(), change, operator, signature, remit, dated: *dated };
     Some((Task::Changes(vec![request]), content.model()?.patch_to_texts(files)))
 }
 

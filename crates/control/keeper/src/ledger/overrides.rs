@@ -111,7 +111,7 @@ impl Overrides {
                 known.pieces.extend(new.pieces.iter().cloned());
                 known.saved = known.saved.and(at);
             }
-            known.as_of = new.as_of;
+            (known.as_of, known.ends) = (new.as_of, known.ends.or(new.ends));
         } else if !self.lifted.contains(&subject) {
             self.in_force.insert(subject, Arc::new(SavedOverride { saved: at, ..new.clone() }));
         }

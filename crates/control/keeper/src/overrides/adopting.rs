@@ -10,7 +10,7 @@ use poletop_plan::overrides::Override;
 use poletop_plan::permit::ForGateways;
 
 use crate::ledger::{MOST_LIFTED_BY_NAME, OverrideStep, Overrides, Pieces, SavedOverride, terms_of};
-use crate::{Action, Keeper, Record, printable};
+use crate::{Action, Keeper, Record, Request, printable};
 
 /// A higher one can only be a thief's, and would leave later manifests no numbers.
 const HIGHEST_NUMBER: u64 = u64::MAX / 2;
@@ -92,20 +92,41 @@ impl Keeper {
 
     pub(super) fn adopt(&mut self, subject: Subject, pieces: Pieces) {
         if !self.ahead().overrides.in_force.contains_key(&subject) {
-            self.overrides.first_sent.note(subject, self.now);
+            self.overrides.first_sent.note(subject, self.now, None);
         }
         let terms = terms_of(&pieces);
-        let Override { name, owner, reason, output, allowed, until_unix_s } = &*terms;
+        let Override { name, owner, reason, output, allowed, .. } = &*terms;
         let what =
             printable(&format!("{owner}'s override {name}, as found in the field: {output} {allowed} ({reason})"));
         let is_unused = |line: &Record| line.request_id().is_some_and(|id| !self.ahead().knows(&id));
         let line = self.overrides.unsaved.first_line_of(subject).filter(is_unused).unwrap_or_else(|| self.record(what));
         let since_unix_s = line.unix_s;
         let line = (!self.ahead().overrides.in_force.contains_key(&subject)).then_some(line);
-        let left = until_unix_s.map(|until| Duration::from_secs(until).saturating_sub(self.clock.wall));
-        let ends = left.map(|left| self.clock.time.saturating_add(left));
-        let saved = SavedOverride { terms, since_unix_s, ends, pieces, as_of: Revision(0), saved: None };
+        let saved = SavedOverride { terms, since_unix_s, ends: None, pieces, as_of: Revision(0), saved: None };
         self.log_override(Vec::new(), OverrideStep::Adopt(subject, saved, line));
+    }
+
+    /// A limited key could keep anyone's override in force by a false date.
+    pub(crate) fn note_calendar(&mut self, request: &Request) {
+        let own_s = self.clock.wall.as_secs();
+        if request.remit.is_none() {
+            self.overrides.operators_time = Some((request.present_s(own_s), self.now));
+        }
+    }
+
+    /// A timed override that was found in the field has only a date for its end. That is read once an operator's calendar is known too.
+    pub(super) fn time_the_adopted(&mut self) {
+        let Some((then_s, then)) = self.overrides.operators_time.filter(|_| self.is_in_office()) else { return };
+        let present = self.clock.wall.min(Duration::from_secs(then_s) + (self.now - then));
+        let untimed = self.ahead().overrides.in_force.iter().filter(|(_, it)| it.ends.is_none());
+        let timed = untimed.filter_map(|(&subject, saved)| {
+            let left = Duration::from_secs(saved.terms.until_unix_s?).saturating_sub(present);
+            let (terms, ends) = (saved.terms.clone(), Some(self.clock.time.saturating_add(left)));
+            Some(OverrideStep::Add(subject, SavedOverride { terms, ends, pieces: Pieces::new(), ..**saved }, None))
+        });
+        for step in Vec::from_iter(timed) {
+            self.log_override(Vec::new(), step);
+        }
     }
 
     /// The gateways have obeyed it, so to list the override as in force would mislead.

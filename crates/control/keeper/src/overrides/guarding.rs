@@ -6,7 +6,7 @@ use poletop_plan::overrides::Piece;
 use super::overruling::{Orders, Overruled, could_overrule, escaped, overruled_anew};
 use crate::job::{Product, consent_to};
 use crate::ledger::{Content, Edit, Overrides, Schedules};
-use crate::{Change, Keeper};
+use crate::{Change, Keeper, Request};
 
 impl Overrides {
     fn each_in_pieces(&self) -> Vec<Vec<&Piece>> {
@@ -39,7 +39,7 @@ impl Keeper {
     /// A tag must be saved whatever overrules it, so that is only warned of. No fact may move a device that another holds.
     pub(crate) fn guard_of_overrides(
         &self,
-        change: &Change,
+        request @ Request { change, .. }: &Request,
         edits: &[Edit],
     ) -> Option<impl FnOnce(Product) -> Result<Product, String> + Send + use<>> {
         let (ahead, is_a_deploy) = (self.ahead(), edits.iter().any(Edit::is_deploy));
@@ -49,7 +49,7 @@ impl Keeper {
         };
         is_concerned.then_some(())?;
         let (content, schedules, overrides) = (ahead.content.clone(), ahead.schedules.clone(), ahead.overrides.clone());
-        let (revision, now_s) = (ahead.next_revision(), self.clock.wall.as_secs() as i64);
+        let (revision, now_s) = (ahead.next_revision(), request.present_s(self.clock.wall.as_secs()) as i64);
         let shelve = change.terms().filter(|_| !change.is_a_restore()).map(|terms| terms.shelve);
         Some(move |mut product: Product| {
             let (mut after, overrides) = (Content::clone(&content), overrides.each_in_pieces());

@@ -8,7 +8,7 @@ use poletop_plan::directive::Subject;
 use poletop_plan::overrides::{Override, STOP};
 
 use crate::ledger::OverrideStep;
-use crate::{Keeper, Request, printable, shortened};
+use crate::{Dated, Keeper, Request, printable, shortened};
 
 const WHICH_BYTES: usize = 400;
 
@@ -17,15 +17,18 @@ const REMEMBERED_FOR: Duration = Duration::from_secs(600);
 
 /// When each recent override and lift was first sent, at the latest.
 #[derive(Default)]
-pub struct FirstSent(BTreeMap<Subject, Instant>);
+pub struct FirstSent(BTreeMap<Subject, Sent>);
+
+type Sent = (Instant, Option<Dated>);
 
 impl FirstSent {
-    pub fn note(&mut self, subject: Subject, at: Instant) {
-        self.0.entry(subject).and_modify(|known| *known = at.min(*known)).or_insert(at);
+    pub fn note(&mut self, subject: Subject, at: Instant, dated: Option<Dated>) {
+        let known = self.0.entry(subject).or_insert((at, dated));
+        *known = (at.min(known.0), known.1.or(dated));
     }
 
     pub fn forget_old(&mut self, now: Instant) {
-        self.0.retain(|_, &mut at| now < at + REMEMBERED_FOR);
+        self.0.retain(|_, &mut (at, _)| now < at + REMEMBERED_FOR);
     }
 }
 
@@ -33,7 +36,7 @@ impl Keeper {
     /// Call it before the request is submitted. Otherwise that counts as sent when it first came here.
     pub fn note_first_sent(&mut self, request: &Request, at: Instant) {
         if request.change.is_of_an_override() && !self.is_logged(&request.id) {
-            self.overrides.first_sent.note(request.subject(), at);
+            self.overrides.first_sent.note(request.subject(), at, request.dated);
         }
     }
 
@@ -43,7 +46,7 @@ impl Keeper {
         lift: &Request,
         (name, force, ids): (&str, bool, &[String]),
     ) -> Result<(Vec<Subject>, String), String> {
-        let sent = self.overrides.first_sent.0.get(&lift.subject()).copied().unwrap_or(self.now);
+        let sent = self.overrides.first_sent.0.get(&lift.subject()).copied().unwrap_or((self.now, None));
         let mut subjects = lift.stops_in_doubt();
         let names_none = subjects.is_empty();
         let is_meant = |subject: Subject| match ids {
@@ -81,7 +84,7 @@ impl Keeper {
         if stop.remit.is_none() || !overrides.in_force.contains_key(&new) {
             return;
         }
-        let sent = self.overrides.first_sent.0.get(&new).copied().unwrap_or(self.now);
+        let sent = self.overrides.first_sent.0.get(&new).copied().unwrap_or((self.now, None));
         let own = overrides.named(STOP).filter(|(_, it)| it.owner == stop.operator).map(|(subject, _)| subject);
         let earlier = Vec::from_iter(own.filter(|&subject| subject != new && !self.was_given_after(subject, sent)));
         if !earlier.is_empty() {
@@ -102,11 +105,16 @@ impl Keeper {
     }
 
     /// Of one that never came to this keeper, only the calendar can tell. A date in the future shows nothing.
-    fn was_given_after(&self, subject: Subject, then: Instant) -> bool {
+    fn was_given_after(&self, subject: Subject, (then, dated): Sent) -> bool {
         let by_calendar = || {
             let meanwhile = self.clock.wall.saturating_sub(self.now - then).as_secs() + 1..=self.clock.wall.as_secs();
             meanwhile.contains(&self.ahead().overrides.in_force[&subject].since_unix_s)
         };
-        self.overrides.first_sent.0.get(&subject).map_or_else(by_calendar, |&sent| sent > then)
+        // This keeper's clock may have stood still in between. One machine that has sent both knows their order.
+        let came_first = |(its, other): (Dated, Dated)| {
+            its.machine != 0 && its.machine == other.machine && its.unix_ms < other.unix_ms
+        };
+        let known = self.overrides.first_sent.0.get(&subject);
+        known.map_or_else(by_calendar, |&(sent, its)| sent > then && !its.zip(dated).is_some_and(came_first))
     }
 }

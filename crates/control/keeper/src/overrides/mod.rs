@@ -31,6 +31,7 @@ pub use growing::{Outline, growth};
 pub use listing::OverrideInForce;
 pub use naming::Names;
 pub use overruling::{HOW_TO_OVERRULE, Orders, escaped, overruled_anew};
+use poletop_controller::Instant;
 use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, DirectiveId, Subject};
 
@@ -56,6 +57,8 @@ pub struct OverrideDesk {
     must_review_found: bool,
     spreading: Spreading,
     first_sent: lifting::FirstSent,
+    /// What the last request's [`Request::present_s`] was, and when it came.
+    operators_time: Option<(u64, Instant)>,
     unsaved: unsaved::UnsavedStops,
     assurance: assurance::Assurance,
 }
@@ -74,6 +77,7 @@ impl Keeper {
         self.recall_late_stops();
         self.tell_of_unsaved_stops();
         self.inquire_about_stops();
+        self.time_the_adopted();
         let in_force = self.ahead().overrides.in_force.iter().filter(|_| self.is_in_office());
         let timed = Vec::from_iter(in_force.filter_map(|(&subject, it)| Some((it.ends?, subject, it.terms.clone()))));
         for (_, subject, terms) in Vec::from_iter(timed.iter().filter(|(ends, ..)| *ends <= self.clock.time)) {

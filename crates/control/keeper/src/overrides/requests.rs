@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::Revision;
-use poletop_plan::overrides::{Piece, Reach};
+use poletop_plan::overrides::{Piece, Reach, STOP};
 
 use super::covering::{CoverJob, Covered, Wanted};
 use super::overruling::could_overrule;
@@ -18,6 +18,7 @@ const UNREADABLE: &str =
 const LIFT_AWAITS_A_PLAN: &str = "warning: saved changes have been lost, so gateways will obey this lift only after a deploy, a rollback or a restore\n";
 const LIFTED_SINCE: &str =
     "warning: this has been lifted since, and is NOT in force. To give it again, make a new request, with no --id\n";
+const REPLACED_SINCE: &str = "warning: a later stop by this key has taken its place, and is in force\n";
 
 impl Keeper {
     pub(crate) fn submit_override(&mut self, ticket: Ticket, request: Request) {
@@ -54,7 +55,9 @@ impl Keeper {
                 ),
             },
             Answer::Saved { revision, .. } if self.ledger().overrides.lifted.contains(&request.subject()) => {
-                Answer::Saved { revision, warnings: LIFTED_SINCE.to_owned() }
+                let has_a_stop = self.ledger().overrides.named(STOP).any(|(_, it)| it.owner == *operator);
+                let is_replaced = matches!(change, Change::Stop { .. }) && request.remit.is_some() && has_a_stop;
+                Answer::Saved { revision, warnings: if is_replaced { REPLACED_SINCE } else { LIFTED_SINCE }.to_owned() }
             }
             Answer::Saved { revision, .. } => {
                 let warnings = crate::undone_since::warning(self.ledger(), change, poletop_plan::Revision(revision));
@@ -160,8 +163,8 @@ impl Keeper {
         if batch.is_empty() && (outdated.is_empty() || self.overrides.unreadable == Some(as_of)) {
             return false;
         }
-        let (content, schedules, now_s) =
-            (ahead.content.clone(), ahead.schedules.clone(), self.clock.wall.as_secs() as i64);
+        let now_s = batch.iter().fold(self.clock.wall.as_secs(), |now_s, (_, it)| it.present_s(now_s)) as i64;
+        let (content, schedules) = (ahead.content.clone(), ahead.schedules.clone());
         let job = CoverJob { content, schedules, now_s, as_of, new: batch.iter().map(wanted).collect(), outdated };
         self.actions.push_back(Action::Cover(job));
         self.overrides.covering = Some(batch);

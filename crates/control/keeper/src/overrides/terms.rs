@@ -53,7 +53,8 @@ impl Request {
             _ => unreachable!("no other change makes an override"),
         };
         let (owner, reason) = (self.operator.clone(), crate::shortened(reason, LONGEST_REASON));
-        let until_unix_s = self.lifetime().map(|lifetime| (wall + lifetime).as_secs() + 1);
+        let from = wall.max(self.dated.map_or(wall, |it| Duration::from_millis(it.unix_ms)));
+        let until_unix_s = self.lifetime().map(|lifetime| (from + lifetime).as_secs() + 1);
         Ok(Override { name: name.into(), owner, reason, output: output.into(), allowed, until_unix_s })
     }
 }

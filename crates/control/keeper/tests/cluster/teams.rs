@@ -639,3 +639,19 @@ fn a_program_whose_stop_a_fact_would_widen_is_halted_until_the_lift() {
     cluster.save(Change::lift("stop", false));
     assert!(cluster.halted().is_empty());
 }
+
+#[test]
+fn programs_that_overload_a_board_only_together_are_refused() {
+    let mut cluster = Cluster::of(3);
+    let with_links = |kbit_s: f64| {
+        let cells = move || std::iter::once("kbit_s".to_owned()).chain(std::iter::repeat(format!("{kbit_s:.0}")));
+        grid_with("controller", move |text| {
+            text.lines().zip(cells()).map(|(row, it)| format!("{row},{it}\n")).collect()
+        })
+    };
+    let mut ever_narrower = std::iter::successors(Some(2_000.0), |it| Some(it * 0.85)).map(with_links);
+    assert!(ever_narrower.any(|change| matches!(cluster.try_change(change), Some(Answer::Refused { .. }))));
+    let twin = deploy("twin.rules", &format!("program twin. {CURTAIL}"));
+    cluster.assert_refuses(twin.clone(), "under these 2 programs together");
+    cluster.save(twin.insisting(true));
+}

@@ -15,7 +15,8 @@ use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 
 use super::narrow;
-use crate::api::{AGE_MS, WITHIN_MS};
+use super::request_id::dated;
+use crate::api::{AGE_MS, DATED, WITHIN_MS};
 
 /// Two round trips and a lost packet on a harsh link. A paused keeper accepts the connection, and fails here.
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -98,9 +99,12 @@ impl Connection {
         let Connection { keeper, opened, sender, .. } = self;
         within(keeper, wait, async {
             let mut request =
-                Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
+                Request::builder().method(&call.method).uri(call.path).header(header::HOST, &keeper.address);
             if let Some(age) = opened.checked_duration_since(call.began) {
                 request = request.header(AGE_MS, age.as_millis().to_string());
+            }
+            if call.method == Method::POST {
+                request = request.header(DATED, dated(call.began.elapsed()));
             }
             if let Some(deadline) = call.deadline {
                 request = request.header(WITHIN_MS, (deadline - Instant::now()).as_millis().to_string());

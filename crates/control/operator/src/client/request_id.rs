@@ -18,6 +18,13 @@ pub fn age_of(id: &str) -> Option<Duration> {
     calendar().checked_sub(Duration::from_millis(made + 1)).filter(|&age| age < OLDEST)
 }
 
+/// The header [`DATED`](crate::api::DATED) of a request of this age. The machine goes by the random id that Linux gives each boot.
+pub fn dated(age: Duration) -> String {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let machine = boot.trim().rsplit('-').next().and_then(|it| u64::from_str_radix(it, 16).ok());
+    format!("{} {}", calendar().saturating_sub(age).as_millis(), machine.unwrap_or(0))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

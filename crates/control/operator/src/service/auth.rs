@@ -78,7 +78,7 @@ impl Changer {
         if signer != (Identity { remit: caller.remit, ..Identity::operator(&caller.name, caller.access) }) {
             return Err(refusal(StatusCode::FORBIDDEN, format!("{} sent a change that another signed", caller.name)));
         }
-        Ok(Request { id, change, operator: caller.name, signature, remit: signer.remit })
+        Ok(Request { id, change, operator: caller.name, signature, remit: signer.remit, dated: None })
     }
 }
 

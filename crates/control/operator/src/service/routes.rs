@@ -95,6 +95,7 @@ pub fn router(
 #[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, params(
     ("poletop-within-ms" = Option<u32>, Header, description = "It is not logged later than this after its connection was opened"),
     ("poletop-age-ms" = Option<u32>, Header, description = "How long before its connection was opened it was first sent. A lift spares overrides given since"),
+    ("poletop-dated" = Option<String>, Header, description = "When it was first sent, in ms since 1970, and then any number that names the sender's clock. No lifetime or row counts as ended unless this calendar agrees"),
 ), responses(
     (status = 200, body = Answer, description = "Saved"),
     (status = 400, body = Answer, description = "Refused: not a well-formed change"),
@@ -115,7 +116,7 @@ async fn change(
     if !(1..=MAX_ID_BYTES).contains(&signed.id.len()) {
         return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
     }
-    let request = changer.authorize(&api.trust, signed)?;
+    let request = poletop_keeper::Request { dated: times.dated, ..changer.authorize(&api.trust, signed)? };
     let history = super::backup::prepare_to_restore(&request.change, &api).await?;
     Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, times, reply, share, history }))).await?))
 }

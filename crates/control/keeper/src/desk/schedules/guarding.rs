@@ -21,7 +21,7 @@ impl Keeper {
         };
         let (content, mut product, revision) = (ahead.content.clone(), product.clone(), ahead.next_revision());
         let basis = self.basis(ahead, self.newest_plan().cloned().unwrap_or_default());
-        let now_s = self.clock.wall.as_secs() as i64;
+        let now_s = batch[0].1.present_s(self.clock.wall.as_secs()) as i64;
         let check = move || {
             let (basis, mut after) = (basis(), Content::clone(&content));
             product.edits.iter().for_each(|edit| after.edit(edit.clone(), revision));
