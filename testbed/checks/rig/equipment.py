@@ -129,6 +129,13 @@ class Equipment(SocketClient, Record):
             print("the gateway refused a line:", line)
 
 
+class ReadBack(Equipment):
+    """It says which value each of its outputs has, as `--wait` needs."""
+
+    def statuses(self) -> list[dict[str, object]]:
+        return [{key: write[key] for key in ("device", "output", "value")} for write in self.latest()]
+
+
 class Client(Equipment):
     """It sends its `readings`, which a story may change, and offers their devices too."""
 

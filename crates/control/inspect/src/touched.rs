@@ -94,7 +94,15 @@ impl Inspector {
             if outputs.is_empty() || !names_rows {
                 continue;
             }
-            let world = self.world_around(atlas, program, touched.ids.iter().map(|&id| (touched.fact, vec![id])))?;
+            let rows = touched.ids.iter().map(|&id| (touched.fact, vec![id]));
+            // Where the program divides by inverter, a row of a bus is in every piece, and so leads to none.
+            let borne_on = touched.borne_on.iter().flatten();
+            let devices = borne_on.flat_map(|(name, ids)| ids.iter().flatten().map(move |&id| (*name, vec![id])));
+            let mut world = self.world_around(atlas, program, rows.chain(devices))?;
+            let is_unknown = touched.borne_on.as_ref().is_none_or(|all| all.iter().any(|(_, ids)| ids.is_none()));
+            if is_unknown && outputs.iter().any(|&output| world.in_force.devices(output).next().is_none()) {
+                world = self.world_of(atlas, program)?;
+            }
             for output in outputs {
                 let (prepared, relation) = (&world.in_force, &program.relations[output]);
                 let is_claimed = |id: &str| prepared.with_reference(|it| it.failsafe(&relation.name, id).is_some());

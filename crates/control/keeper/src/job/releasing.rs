@@ -58,7 +58,7 @@ fn let_go(before: &Content, after: &Content, facts: &[&str]) -> Option<BTreeMap<
     let (models, texts) = ([models[0].as_ref()?, models[1].as_ref()?], after.programs.checked());
     let is_kept = |program: &Program| texts.iter().any(|it| it.source == program.source);
     let could_lose =
-        |it: &&Program| !outputs_under(it, facts).is_empty() && !(is_kept(it) && changed_rows(it, models).is_empty());
+        |it: &&Program| bears_on_an_output(it, facts) && !(is_kept(it) && changed_rows(it, models).is_empty());
     let losers = Vec::from_iter(before.programs.checked().iter().filter(could_lose));
     losers.first()?;
 
@@ -96,11 +96,9 @@ fn let_go(before: &Content, after: &Content, facts: &[&str]) -> Option<BTreeMap<
     Some(held)
 }
 
-fn outputs_under(program: &Program, facts: &[&str]) -> Vec<RelationId> {
-    let is_under = |&id: &RelationId| {
-        program.relations_behind([id]).iter().any(|&it| facts.contains(&&*program.relations[it].name))
-    };
-    (0..program.relations.len()).filter(|&id| program.relations[id].has_setpoints()).filter(is_under).collect()
+fn bears_on_an_output(program: &Program, facts: &[&str]) -> bool {
+    let outputs = (0..program.relations.len()).filter(|&id| program.relations[id].has_setpoints());
+    program.relations_behind(outputs).iter().any(|&it| facts.contains(&&*program.relations[it].name))
 }
 
 fn rows_of<'a>(program: &Program, relation: RelationId, sheet: &'a Sheet, rows: Option<Vec<usize>>) -> Rows<'a> {

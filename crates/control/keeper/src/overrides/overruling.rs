@@ -13,12 +13,15 @@ use poletop_reference::{Held, Restraint, restraints};
 
 use super::covering::{Finder, open_as_switched};
 use crate::job::Shelved;
-use crate::ledger::{Content, Edit, Schedules, facts};
+use crate::ledger::{Content, Edit, Fact, Facts, Schedules, facts};
 use crate::printable;
 
 /// It ends each such refusal, so that a client can ask its operator.
 pub const HOW_TO_OVERRULE: &str =
     "help: to go ahead, confirm it: with `--yes`, or in the API with `\"shelve\": [\"*\"]`";
+
+/// Of the facts, between the present and the end of every timed row. Each costs a run of the grid.
+const MOST_STATES: usize = 8;
 
 /// What is saved, with the time before which a schedule's rows no longer count.
 #[derive(Clone, Copy)]
@@ -89,6 +92,19 @@ impl<'a> Restraints<'a> {
 /// Each device with the value at which it was held.
 type Overruling = BTreeMap<Option<(String, String)>, Option<Number>>;
 
+/// The facts in force, and as they will be when timed rows no longer cover others. A row's end cannot be refused.
+fn as_timed_rows_end(facts: &Facts) -> Vec<Facts> {
+    let mut timed = Vec::from_iter(facts.lifetimes());
+    timed.sort_by_key(|&(ends, _)| ends);
+    let covers_a_timed_row = |put: &Fact| {
+        let is_beneath = |it: &Arc<Fact>| it.revision < put.revision && it.ends > put.ends;
+        facts.timed_rows(put.revision).any(|row| facts.near(&row.relation, &row.key).into_iter().any(is_beneath))
+    };
+    let uncovering = (0..timed.len()).filter(|&at| covers_a_timed_row(timed[at].1)).take(MOST_STATES);
+    let after = |at: usize| facts.without(&Vec::from_iter(timed[..=at].iter().map(|(_, put)| put.revision)));
+    [facts.clone()].into_iter().chain(uncovering.chain(timed.len().checked_sub(1)).map(after)).collect()
+}
+
 fn has(devices: &Devices, table: &str, id: &str) -> bool {
     devices.as_ref().is_none_or(|all| all.contains(&(table.to_owned(), id.to_owned())))
 }
@@ -115,17 +131,19 @@ impl Orders<'_> {
 
     fn restraints(self, output: &str) -> Vec<(Arc<str>, Restraint)> {
         let Ok((_, grid)) = self.content.open() else { return Vec::new() };
-        let of_a_program = |program: &Program| {
+        let states = as_timed_rows_end(&self.content.facts);
+        let of_a_program = |(program, facts): (&Program, &Facts)| {
             let table = Arc::<str>::from(program.table_of(program.output(output)?)?);
-            let all = restraints(program, self.model(program, &grid)?, program.relation_named(output)?);
+            let all = restraints(program, self.model(program, &grid, facts)?, program.relation_named(output)?);
             Some(all.into_iter().map(move |it| (table.clone(), it)))
         };
-        self.content.programs.checked().iter().filter_map(of_a_program).flatten().collect()
+        let each = self.content.programs.checked().iter().flat_map(|it| states.iter().map(move |facts| (it, facts)));
+        each.filter_map(of_a_program).flatten().collect()
     }
 
     /// Each device of a schedule has two rows: the least of each column in those that are to come, and the most.
-    fn model(self, program: &Program, grid: &Grid) -> Option<Model> {
-        let mut model = Model::bind(program, &facts::apply(program, grid.clone(), &self.content.facts).ok()?).ok()?;
+    fn model(self, program: &Program, grid: &Grid, rows: &Facts) -> Option<Model> {
+        let mut model = Model::bind(program, &facts::apply(program, grid.clone(), rows).ok()?).ok()?;
         for ((name, table), schedule) in &self.schedules.all {
             let is_it = |&id: &usize| {
                 let relation = &program.relations[id];

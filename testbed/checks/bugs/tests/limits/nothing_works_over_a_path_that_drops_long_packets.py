@@ -7,7 +7,7 @@ gets its assignment.
 import subprocess
 
 from rig.cluster import Cluster
-from rig.equipment import equip
+from rig.equipment import ReadBack
 from rig.grids.capped import capped
 from rig.story import WITHOUT, Void, main, until
 
@@ -23,7 +23,8 @@ def story(poletop: str) -> str | None:
     cluster = Cluster(poletop)
     cluster.init(bus=["id,controller", "a,p1"], inverter=["id,bus", *(f"{it},a" for it in INVERTERS)])
     cluster.start(*cluster.controllers, "bus/a")
-    a = equip(cluster, "bus/a", INVERTERS)
+    devices = [f"inverter/{it}" for it in INVERTERS]
+    a = ReadBack(cluster, "bus/a", devices, lambda: {(it, "power"): {"kw": 3} for it in devices})
     try:
         cluster.deploy(capped(failsafe_kw=0))
     except Void as error:

@@ -41,7 +41,7 @@ limit(I, 0)     if tag(I).
     if d["i1"].kw > 0:
         return "the tagged inverter was switched on"
     c.start("s1", "s2", "s3")
-    needs(lambda: c.run("deploy untagged.rules --yes").returncode == 0, "a deploy", 60, 1)
+    needs(lambda: c.run("deploy untagged.rules --yes --shelve tag").returncode == 0, "a deploy", 60, 1)
     if not is_refused("deploy loose.rules --yes"):
         return "a deploy that brought the rule back was not refused"
 

@@ -4,6 +4,7 @@ though the area cannot hear of the tag, and can still close the switch. It shoul
 
 from time import sleep
 
+from rig.equipment import ReadBack
 from rig.grids.network import Network
 from rig.links import heal
 from rig.story import background, main, needs
@@ -24,7 +25,7 @@ def story(poletop):
     cluster.init("--keepers s0,s1,s2", **tables)
     cluster.start(*nodes, "bus/near", "bus/far")
     for name in ("near", "far"):
-        cluster.equip(f"bus/{name}", [f"switch/{name}"], dict)
+        ReadBack(cluster, f"bus/{name}", [f"switch/{name}"], dict)
     cluster.deploy(PROGRAM)
     needs(lambda: cluster.record.value("switch/near", "close") == cluster.record.value("switch/far", "close") == 1, "control")
     cluster.cut(["t0", "p0", "bus/far"])
