@@ -6,6 +6,8 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** `Controls::poll` (`crates/control/sep2/src/controls.rs`) unlists a control at its end by the server's clock, with no room for `clock_error_s`. And `unleased` (`controls/timeline.rs`) leaves the next one's start where it is.
 
-**Fix.** Open.
+**Fix.** If a control has ended within `clock_error_s` of a poll, the row that has begun is given a start that the slowest clock has passed, as a lease's control is.
+
+**Cost.** That row's control is replaced once.
 
 **Story.** [`a_poll_at_the_end_of_a_row_frees_a_home_with_a_slow_clock`](../../testbed/checks/bugs/tests/connectors/a_poll_at_the_end_of_a_row_frees_a_home_with_a_slow_clock.py)

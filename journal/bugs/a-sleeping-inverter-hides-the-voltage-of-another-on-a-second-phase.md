@@ -6,6 +6,6 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** `note_declarations` (`crates/control/sep2/src/mirror.rs`) gathers the declared phases of all the points in a place. So `is_whole` (`crates/control/utility/src/telemetry.rs`) drops one inverter's voltage for want of another's phase.
 
-**Fix.** Open.
+**Fix.** Only the parts of a sum wait for each other across points. A voltage waits for the phases of its own point.
 
 **Story.** [`a_sleeping_inverter_hides_the_voltage_of_another_on_a_second_phase`](../../testbed/checks/bugs/tests/readings/a_sleeping_inverter_hides_the_voltage_of_another_on_a_second_phase.py)

@@ -6,6 +6,8 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** `staggered` (`crates/control/utility/src/driver/ahead.rs`) gives a lone row a `randomizeStart`. When such a control is cancelled, `py20305` sets a timer to wind it down, skips that since it is cancelled, and takes no default meanwhile. The server could delay a lone row itself, as it does those that adjoin.
 
-**Fix.** Open.
+**Fix.** A staggered control that is withdrawn as it runs is superseded by one at the default's values, for the rest of its time. To delay every row at the server would be simpler, but the conformance procedures ask for `randomizeStart`.
+
+**Cost.** One more control.
 
 **Story.** [`a_staggered_row_that_is_withdrawn_holds_the_real_client_for_good`](../../testbed/checks/bugs/tests/connectors/a_staggered_row_that_is_withdrawn_holds_the_real_client_for_good.py)

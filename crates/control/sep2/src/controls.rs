@@ -223,6 +223,9 @@ impl Controls {
     pub(crate) fn poll(&mut self, now: Time, terms: &Terms) {
         self.updated = Some(now);
         self.schedule.retain(|period| now < period.end);
+        // By a slow clock it still runs, and is cancelled by leaving the list. So the next must have begun by that clock too.
+        let slowest = now - i64::from(terms.clock_error_s);
+        let has_just_ended = self.listed().iter().any(|it| it.stands() && (slowest + 1..=now).contains(&it.period.end));
         self.unlist(|control| control.period.end <= now);
         if self.is_withheld || !self.may_decide(now) {
             return;
@@ -230,7 +233,10 @@ impl Controls {
         let (default, first) = (self.failsafes(), self.told.listed.first().map_or(now, |it| it.period.start));
         let granted = timeline::leases(&self.setpoints, &self.told.granted, (first, now), terms);
         let periods = match granted.is_empty() {
-            true => timeline::unleased(&self.schedule, (first, now)),
+            true => {
+                let first = if has_just_ended { first.min(slowest) } else { first };
+                timeline::unleased(&self.covered_schedule(&default, now), (first, now))
+            }
             false => timeline::leased(self.device, &granted, &self.schedule, &default, now),
         };
         self.told.granted = granted;
@@ -267,6 +273,15 @@ impl Controls {
             excess -= usize::from(goes);
             goes
         });
+    }
+
+    /// A client may never wind down a staggered control that is cancelled as it runs. So a period at the default takes its place.
+    fn covered_schedule(&self, default: &Values, now: Time) -> Vec<Period> {
+        let running = self.listed().iter().map(|it| &it.period).filter(|it| it.stagger_s > 0 && it.start <= now);
+        let next = self.schedule.first().map_or(Time::MAX, |it| it.start);
+        let cover = running.max_by_key(|it| it.end).filter(|_| now < next);
+        let cover = cover.map(|it| Period { end: it.end.min(next), stagger_s: 0, values: default.clone(), ..*it });
+        cover.into_iter().chain(self.schedule.iter().cloned()).collect()
     }
 
     /// Notes the client's response. If the control is still remembered, it gives its values and what the status means.

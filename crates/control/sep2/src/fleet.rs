@@ -31,6 +31,8 @@ pub struct Fleet {
     pub(crate) subscribers: HashMap<Lfdi, Subscriber>,
     /// Of the devices that are expected, and have not registered.
     pub(crate) unregistered: HashMap<Lfdi, Controls>,
+    /// Those among them that are put as soon as they are published.
+    put_off: HashMap<Lfdi, Device>,
     /// By device, for each client that has been shut out of it. Such a client gets only its default.
     pub(crate) former: HashMap<Lfdi, Vec<Served>>,
     /// The device that first declared each meter's mRID.
@@ -150,6 +152,19 @@ impl Fleet {
         Ok(())
     }
 
+    /// The same for one that is expected. An aggregator that is refused one device's controls goes on to no other's. So if it is at
+    /// work already, it is not shown a new device until that has been published.
+    pub fn put_once_known(&mut self, device: Device) -> Result<(), Refused> {
+        self.check(&device)?;
+        let is_new = self.unregistered.get(&device.lfdi).is_some_and(Controls::is_unknown);
+        let has_others = self.clients.get(&device.owner).is_some_and(|it| it.spent.1 > 0 && !it.devices.is_empty());
+        if is_new && has_others && !self.former.contains_key(&device.lfdi) {
+            self.put_off.insert(device.lfdi, device);
+            return Ok(());
+        }
+        self.put(device)
+    }
+
     /// If its client has read its controls, they are cancelled and it keeps the default.
     pub fn remove(&mut self, device: Lfdi) {
         self.take(device);
@@ -175,7 +190,8 @@ impl Fleet {
 
     /// All of its setpoints have been written, so its controls follow them.
     pub fn publish(&mut self, device: Lfdi) -> Result<(), Refused> {
-        self.change_controls(device, Controls::publish)
+        self.change_controls(device, Controls::publish)?;
+        self.put_off.remove(&device).map_or(Ok(()), |device| self.put(device))
     }
 
     /// When a device that has been put last read its controls.
@@ -276,6 +292,7 @@ impl Fleet {
     /// Takes a device from its client.
     fn take(&mut self, device: Lfdi) -> Option<Controls> {
         self.stir(device, self.served(device).is_none());
+        self.put_off.remove(&device);
         let mut served = self.devices.remove(&device)?;
         self.unlist(&served);
         if served.controls.is_read() {

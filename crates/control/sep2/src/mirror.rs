@@ -97,7 +97,10 @@ impl Point {
 /// Tells a reading what else has been declared, among all of its device's points.
 pub(crate) fn note_declarations(points: &[(Point, Vec<Meter>)], reading: &mut Reading) {
     let (role, own) = (reading.role_flags, reading.kind);
-    let alike = points.iter().filter(|(point, _)| point.role_flags.value as u16 == role);
+    // One inverter's voltage needs no other's.
+    let stands_alone = own.unit == 29 && Place::of(role) == Some(Place::Device);
+    let is_alike = |it: &Point| it.role_flags.value as u16 == role && (!stands_alone || it.mrid.value == reading.point);
+    let alike = points.iter().filter(|(point, _)| is_alike(point));
     let kinds = alike.flat_map(|(_, meters)| meters).map(|meter| meter.kind).filter(|kind| kind.unit == own.unit);
     reading.declared_phases = kinds.fold(0, |all, kind| all | kind.single_phase().unwrap_or(0));
     // Clients name the same measurement in several ways, but for these.

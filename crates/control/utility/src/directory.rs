@@ -42,19 +42,19 @@ impl Listed {
         Lfdi(self.row.aggregator.unwrap_or(self.row.lfdi))
     }
 
-    /// Tells the fleet all that it is to know of this device.
-    pub fn enter(&self, enrolled: &Enrolled, fleet: &mut Fleet) -> Result<(), Refused> {
+    /// Has the fleet expect this device. Gives it as it is to be put, unless it has yet to register.
+    pub fn expect(&self, enrolled: &Enrolled, fleet: &mut Fleet) -> Option<Device> {
         let Sep2Row { poll_s, post_s, clock_error_s, pin, ramp_cs, gradient, .. } = self.row;
         // A client that no longer finds its device forgets its default.
         let as_it_was = fleet.served(self.lfdi()).map(|it| (it.registered, it.category.unwrap_or(0)));
         let Some((registered, category)) = enrolled.registered.or(as_it_was) else {
             fleet.expect(self.lfdi());
-            return Ok(());
+            return None;
         };
         if fleet.device(self.lfdi()).is_none() {
             fleet.expect(self.lfdi());
         }
-        fleet.put(Device {
+        Some(Device {
             lfdi: self.lfdi(),
             owner: self.owner(),
             registered,
@@ -132,7 +132,9 @@ impl Changes<'_> {
         self.renamed.iter().for_each(|&device| note(fleet.withhold(device)));
         // A client that is no longer an aggregator still has its devices, until they are entered again.
         self.admitted.iter().for_each(|&(client, _)| note(fleet.admit(client, Role::Aggregator)));
-        self.entered.iter().for_each(|listed| note(listed.enter(&enrolled(listed.lfdi()), fleet)));
+        for listed in &self.entered {
+            note(listed.expect(&enrolled(listed.lfdi()), fleet).map_or(Ok(()), |it| fleet.put_once_known(it)));
+        }
         self.admitted.iter().for_each(|&(client, role)| note(fleet.admit(client, role)));
         fleet.expel_all_but(|client| self.new.clients.contains_key(client));
     }

@@ -316,7 +316,8 @@ impl Registrar {
 
     fn enter_one(&self, device: Lfdi) {
         let listed = &self.shared.directory().by_lfdi[&device];
-        if let Err(refused) = listed.enter(&self.standing_of(device), &mut self.shared.server.fleet()) {
+        let mut fleet = self.shared.server.fleet();
+        if let Some(Err(refused)) = listed.expect(&self.standing_of(device), &mut fleet).map(|it| fleet.put(it)) {
             tracing::error!("{}: {refused}", listed.name);
         }
     }

@@ -275,7 +275,7 @@ impl Telemetry {
         all.retain(|it| !(it.meter.is_a_maximum && exact.contains(&it.meter.place())));
         let is_missed = |gone: &Measured| {
             gone.meter.adds_up()
-                && all.iter().any(|it| it.meter.is_twin_of(gone.meter))
+                && all.iter().any(|it| it.meter.is_beside(gone.meter) && !it.meter.is_opposite(gone.meter))
                 && all.iter().all(|it| it.meter.point != gone.meter.point)
         };
         if silent.iter().any(is_missed) || all.iter().any(|it| self.lacks_a_twin(it) && it.first >= oldest) {

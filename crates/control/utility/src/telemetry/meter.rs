@@ -95,13 +95,20 @@ impl Meter {
         if self.is_between_lines() { 0 } else { self.phase }
     }
 
+    /// Whether they are phases or parts of one measurement.
     pub fn is_beside(self, other: Meter) -> bool {
         (self.unit, self.is_of_the_site) == (other.unit, other.is_of_the_site)
+            && (self.adds_up() || self.point == other.point)
     }
 
     /// Whether it measures the same of another inverter, or of the same one under another name.
     pub fn is_twin_of(self, other: Meter) -> bool {
         self.point != other.point && self.is_like(other)
+    }
+
+    /// Whether it is the register of the other direction.
+    pub fn is_opposite(self, other: Meter) -> bool {
+        self.is_like(Meter { is_reverse: !other.is_reverse, ..other })
     }
 
     pub fn is_like(self, other: Meter) -> bool {
