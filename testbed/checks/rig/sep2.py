@@ -40,12 +40,12 @@ def certify(name: str | Path) -> str:
 class Utility(Cluster):
     is_tethered, may_be_unconfirmed = True, ("stop",)
 
-    def __init__(self, poletop: Path, folder: Path, grid: Mapping[str, Sequence[Row]]) -> None:
+    def __init__(self, poletop: Path, folder: Path, grid: Mapping[str, Sequence[Row]], flags: str = "") -> None:
         super().__init__(str(poletop.resolve()), (), (str(row["id"]) for row in grid["controller"]), folder.resolve())
         self.settings: dict[str, object] = {"enterprise": ENTERPRISE, "trust_clock": True}
         for table, rows in grid.items():
             write_csv(folder / f"grid/{table}.csv", rows)
-        self.must("init grid")
+        self.must(f"init grid {flags}")
         self.configure_server(listen="127.0.0.1:0")
 
     def configure_server(self, folder: str = SERVER, **settings: object) -> None:
