@@ -6,7 +6,7 @@ from functools import partial
 
 from rig.sep2 import wait_until
 
-from .judge import LAG_S, Trouble
+from .judge import IN_FORCE_S, LAG_S, Trouble
 from .play import Play
 from .stage import FAR, GATEWAYS, KEEPERS, PORTS, SERVERS_PORT, SUBSCRIBERS_PORT, ports
 
@@ -73,10 +73,11 @@ def controller(play: Play) -> None:
 
 
 def keepers(play: Play) -> None:
-    """They are also the hosts of two gateways."""
+    """They are also the hosts of two gateways. A change that is on its way may wait for them."""
     if is_free(play, CONTROLLERS, LEADER, SERVER, LINKS):
         play.say("every keeper is killed")
-        trouble = play.trouble(["near", "next"])
+        is_amid_a_change = time.time() - play.record.revisions[-1].answered < IN_FORCE_S
+        trouble = play.trouble(GATEWAYS if is_amid_a_change else ["near", "next"])
         play.stage.kill(*KEEPERS)
         begin(play, LEADER, play.rng.choice([0, 10, 20]), partial(play.stage.start, *KEEPERS), trouble)
 

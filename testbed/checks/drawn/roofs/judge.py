@@ -14,8 +14,9 @@ from .meaning import Saved
 
 # py20305 polls and posts no faster.
 POLL_S, CLOCK_ERROR_S = 10, 1
-# A change is in force within 5 s, and reaches a home at its next poll.
-LAG_S = 5 + POLL_S + CLOCK_ERROR_S
+# A change is in force within so long, and reaches a home at its next poll.
+IN_FORCE_S = 5
+LAG_S = IN_FORCE_S + POLL_S + CLOCK_ERROR_S
 # For control to return after an outage.
 RECOVERY_S = 10
 # Controls are in whole seconds, and the rules take a moment to answer a row.
