@@ -77,7 +77,7 @@ fn a_calm_gateway_on_a_cellular_link_does_not_send_each_sample_twice() {
 
 #[test]
 fn known_issue_no_inverter_that_could_be_served_fails_safe_on_an_ordinary_day() {
-    let draws = capped_by_a_fact(50, 5.0, 14.0).draws(12);
+    let draws = capped_by_a_fact(50, 5.0, 14.0).draws(48);
     poletop_known::Issue { measure: "share of the time in fail-safe", right: 0.0, worst: 0.0005 }.is_on_average(
         3,
         draws,

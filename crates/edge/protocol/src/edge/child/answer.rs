@@ -118,13 +118,13 @@ impl Child {
     /// The same for a part, which passes its answer on. Another host's that may have an older reading is [put off](crate::edge::Unproved).
     pub fn take_if_in_order(&mut self, answer: Heard, post: &impl Post) {
         let (rhythm, mut unproved) = (self.rhythm(post), std::mem::replace(&mut self.unproved, Unproved::NONE));
-        // Outputs may be unable to use the one that is held, so there is nothing to wait for.
-        let was_unproved = self.in_order.is_some();
+        // Outputs may be unable to use the one that is held, or be following a twin's, so there is nothing to wait for.
+        let is_followed = self.in_order.is_none() && !self.is_retiring;
         self.in_order.take_if(|it| answer.follows(it));
         let may_wait = |held: &Heard| {
             !answer.follows(held) && !self.brings_what_is_awaited(&answer) || self.is_only_fuller(&answer, held)
         };
-        match self.answer.as_ref().filter(|held| !was_unproved && !answer.is_from_same_start(held) && may_wait(held)) {
+        match self.answer.as_ref().filter(|held| is_followed && !answer.is_from_same_start(held) && may_wait(held)) {
             Some(held) => unproved.put_off(answer, Favour::None, held, &rhythm),
             None => {
                 self.take(answer.clone());

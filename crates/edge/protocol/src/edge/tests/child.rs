@@ -345,6 +345,20 @@ fn a_standbys_answer_that_is_only_fuller_waits_a_moment_at_a_gateway_and_at_a_pa
 }
 
 #[test]
+fn only_a_part_that_is_counted_on_puts_an_unproved_answer_off() {
+    let takes_it = |is_retiring| {
+        let mut rig = Rig::new();
+        let own = rig.child.answer().unwrap().clone();
+        let other = Heard { host: NodeId(1), rank: 1, came: rig.wire.now, ..own.clone() };
+        assert!(!other.follows(&own));
+        rig.child.set_retiring(is_retiring);
+        rig.child.take_if_in_order(other.clone(), &rig.wire);
+        rig.child.answer() == Some(&other)
+    };
+    assert_eq!([false, true].map(takes_it), [false, true]);
+}
+
+#[test]
 fn a_busy_gateway_whose_host_has_a_queue_asks_another_before_its_lease_ends() {
     let mut rig = Rig::new();
     (rig.wire.congestion.1, rig.change.moves, rig.siblings_ms) = (RETRY, 1, 1_150);
