@@ -85,3 +85,21 @@ The rows are of several nearby commits, and the first column is too coarse to te
 **A wrong guess:** that the mark could be trusted with so much. Links that only hold packets back get it by chance, from five slow round trips in a row, and two tests of those failed.
 The two rules now wait until 16 in a row have been slow, when the link is *jammed*. The test above then ends in a fail-safe in none of 20 draws, with a median of 2,270 ms to spare.
 `only_a_long_run_of_slow_round_trips_shows_a_link_to_be_jammed` tests that.
+
+## A jammed host still sent copies
+
+That test failed on a new draw. A small feeder's root was on a pole whose link was jammed. Late answers had put all four hosts of each of its children to work, and it answered each, about 60 notes a second. It sent an answer twice whenever a lease was short of time, which the queue had made it.
+
+**Fix.** A node on a jammed link sends no copies.
+
+| 16 draws | end in a fail-safe | small feeders' fail-safes between stalls, for each draw | and in the last 2 s |
+| --- | --- | --- | --- |
+| before | 1 | 12.6 | 3.9 |
+| a jammed host answers no plain frame of a child that has chosen another | 5 | 8.2 | 3.4 |
+| it leaves such a child to any twin that it hears | 2 | 10.6 | 2.5 |
+| no copies, and the first of those | 2 | 5.6 | 3.9 |
+| **no copies** | **0** | **4.6** | **1.1** |
+
+**Left.** A site's children can stay split between two hosts, each of which has the other's only from a mirror that comes once a second.
+
+**Cost.** On a jammed link that also loses packets, a lost answer waits for the next.
