@@ -1,0 +1,1 @@
+"""The parts of the check `memory`: latches, timers and commands are remembered."""
