@@ -6,6 +6,8 @@
 
 **Cause.** `recovery` in `crates/control/keeper/src/job/restoring.rs` calls `leaving::settle` with the backup's own content as what came before, so an output that only lost changes had is never noted as dropped. The roll call asks gateways for their devices, and not for their outputs.
 
-**Fix.** Open.
+**Fix.** When it confirms a stop, a gateway also names each output that it has left at a value other than 0, and of which its assignment says nothing. The command lists those as NOT STOPPED, as it does an output with `stop none`.
+
+**What is left.** The stop does not reach that output until a program declares it again, and a gateway that restarts forgets it.
 
 **Test.** The story `a_stop_is_confirmed_while_an_output_that_a_restore_dropped_runs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `Orders::model` (`crates/control/keeper/src/overrides/overruling.rs`) has only the rows that are in force. The end of a timed row cannot be refused, and `reach_of` looks ahead only to the end of timed switchings.
 
-**Fix.** Open.
+**Fix.** An override is judged against the facts in force, against those that are left when every timed row has ended, and against up to eight states in between in which one timed row uncovers another.
 
 **Test.** The story `an_at_least_overrules_a_covered_row_unasked`, in `testbed/checks/bugs`.

@@ -37,6 +37,9 @@ pub trait Keeper: Send {
     /// The controller's `Action::FromTheField`.
     fn deliver_from_the_field(&self, news: FromTheField);
 
+    /// The names of the controller's `strays` that have lately been heard. It comes every second.
+    fn deliver_strays(&self, names: Vec<String>);
+
     /// The controller's `highest_revision_seen`, `newest_slice_seen`, `keepers`, `canvass` and `begun_up_to`. It costs next to
     /// nothing while they stay the same.
     fn observe(

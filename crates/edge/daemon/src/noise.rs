@@ -7,7 +7,8 @@
 //! The payload ends with the name of the protocol, so that a node can say why it refuses another. The first message is not
 //! encrypted, so an eavesdropper learns who is calling.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use poletop_plan::{KeyGeneration, NodeId};
 use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES, Token};
@@ -20,6 +21,13 @@ use crate::PROTOCOL;
 use crate::totals::warn_of_another_protocol;
 
 const PATTERN: &str = "Noise_IX_25519_ChaChaPoly_SHA256";
+
+/// Of the controllers that have shown this process their certificates. The links know only ids.
+static NAMES: Mutex<BTreeMap<NodeId, String>> = Mutex::new(BTreeMap::new());
+
+pub(crate) fn name_of(controller: NodeId) -> Option<String> {
+    NAMES.lock().ok()?.get(&controller).cloned()
+}
 
 /// One node's keys. Cheap to clone.
 #[derive(Clone)]
@@ -82,6 +90,11 @@ impl Keys {
             return None;
         }
         let (id, is_gateway) = (NodeId::of(&identity.name), identity.role == Role::Gateway);
+        if identity.role.is_controller()
+            && let Ok(mut names) = NAMES.lock()
+        {
+            names.insert(id, identity.name.clone());
+        }
         let key_generation = key_behind(proof)?.generation;
         (is_gateway || identity.role.is_controller()).then(|| Peer {
             id,

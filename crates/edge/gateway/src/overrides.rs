@@ -359,6 +359,10 @@ impl Gateway {
                 standing => confirmation.others.push((format!("{}/{}", port.name, port.device.id).into(), standing)),
             }
         }
+        if pieces.clone().any(|it| it.of.is_a_stop()) {
+            let forgotten = self.devices.outputs.forgotten().map(|it| format!("{}/{}", it.name, it.device.id).into());
+            confirmation.others.extend(forgotten.map(|port| (port, Standing::Running)));
+        }
         self.out.links.send(from, Message::Headcount(HeadcountTalk::Gateway(headcount, confirmation)));
     }
 

@@ -35,8 +35,6 @@ class Tagging:
     def put(self, rng: Random) -> None:
         troubled = [it for it in INVERTERS if self.world.devices[it].trouble]
         device, fact = rng.choice(INVERTERS + troubled * 4), rng.choice(["tag", "tag", "tag", "isolated", "cap"])
-        if fact == "isolated" and not self.world.has_known and self._has_unclaimed(device):
-            fact = "tag"
         row = f"bus/{self.world.bus_of[device]}" if fact == "isolated" else device
         key, way = rng.choice([*CREWS, *CREWS, "vpp"]), rng.choice(["command"] * 4 + ["api", "scada"])
         kw, seconds = rng.choice([0, 1, 2]) * (fact == "cap"), rng.choice([None] * 5 + [SHORT_S])
@@ -97,11 +95,6 @@ class Tagging:
         for template in self.on_buses:
             if self.world.is_under(device, template.row):
                 self._bind(template, device, change)
-
-    def _has_unclaimed(self, neighbour: str) -> bool:
-        """A known issue: a bus's tag is confirmed while an inverter that the crew's program does not claim runs."""
-        here = (it for it in INVERTERS if self.world.bus_of[it] == self.world.bus_of[neighbour])
-        return any(self.world.batch[it] > LAST_BATCH["crew"] for it in here)
 
     def _is_a_cut_home(self, row: str, kw: float) -> bool:
         """A known issue: a tag is confirmed at a home that is at that value already, and has not polled."""

@@ -4,7 +4,11 @@ use poletop_plan::Revision;
 
 use crate::job::{Product, Task};
 use crate::ledger::Edit;
-use crate::{Change, Keeper, Record, Request, Ticket};
+use crate::{Change, Keeper, Record, Request, Ticket, printable, shortened};
+
+const STRAYS: &str = "the grid model lacks controllers that still run lost changes, so no deploy or fact reaches their devices. \
+    Deploy a grid model that has them, or switch them off: ";
+const STRAYS_BYTES: usize = 200;
 
 impl Keeper {
     /// Before a restore is submitted: records that the ledger may no longer have, oldest first. They are the one with the backup's
@@ -33,6 +37,20 @@ impl Keeper {
     /// A controller says that it has the rows of this save of a schedule.
     pub fn handle_save_seen(&mut self, save: u64) {
         self.desk.save_seen = self.desk.save_seen.max(save);
+    }
+
+    /// These controllers call the one on this board, and have a slice, though the plan has none for them.
+    pub fn handle_strays(&mut self, mut names: Vec<String>) {
+        let ledger = self.ledger();
+        names.retain(|name| {
+            ledger.custody.roll_call.was_ever_called() && ledger.content.revoked_names().all(|it| it != name)
+        });
+        names.sort();
+        let alarm = format!("{STRAYS}{}", printable(&shortened(&names.join(", "), STRAYS_BYTES)));
+        self.alarms.retain(|it| !it.contains(STRAYS) || it.ends_with(&alarm));
+        if !names.is_empty() {
+            self.alarm_once(alarm);
+        }
     }
 
     /// Only the leader is sure to have every save that is not lost. The next save ends it.

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use imbl::OrdSet;
 use poletop_plan::Revision;
 use poletop_plan::directive::{Directive, Subject};
 use poletop_plan::manifest::{Coverage, Era, Position};
@@ -23,8 +24,8 @@ pub type Pieces = BTreeSet<Arc<Piece>>;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Overrides {
     pub in_force: BTreeMap<Subject, Arc<SavedOverride>>,
-    /// Any gateway may come back with one, however long it has been off.
-    pub lifted: BTreeSet<Subject>,
+    /// Any gateway may come back with one, however long it has been off. Copies share it, so a save does not slow as it grows.
+    pub lifted: OrdSet<Subject>,
     /// It has each override that was saved by then, in force or lifted.
     pub coverage: Coverage,
     /// The latest lifts that the coverage does not show, oldest first.
@@ -119,7 +120,7 @@ impl Overrides {
 
     fn lift(&mut self, subject: Subject) {
         let saved = self.in_force.remove(&subject).and_then(|it| it.saved);
-        if self.lifted.insert(subject) && saved.is_none_or(|save| !self.coverage.covers(save)) {
+        if self.lifted.insert(subject).is_none() && saved.is_none_or(|save| !self.coverage.covers(save)) {
             self.list_by_name(subject);
         }
     }
@@ -144,7 +145,7 @@ impl Overrides {
         self.coverage.add_all(&other.coverage);
         let ended = Vec::from_iter(self.in_force.keys().copied().filter(|subject| other.lifted.contains(subject)));
         other.lifted_by_name.iter().chain(&ended).for_each(|&subject| self.lift(subject));
-        self.lifted.extend(&other.lifted);
+        self.lifted.extend(other.lifted.iter().copied());
         for (&subject, saved) in &other.in_force {
             // No entry of either log need have had the pieces of both.
             self.add(subject, saved, saved.saved.filter(|_| !self.in_force.contains_key(&subject)));

@@ -69,7 +69,9 @@ impl Keeper {
     }
 
     fn adopt_found(&mut self) {
-        for subject in &self.overrides.found_lifts - &self.ahead().overrides.lifted {
+        let unsaved =
+            self.overrides.found_lifts.iter().copied().filter(|it| !self.ahead().overrides.lifted.contains(it));
+        for subject in Vec::from_iter(unsaved) {
             self.adopt_lift(subject);
         }
         let mut pieces = BTreeMap::<_, Pieces>::new();

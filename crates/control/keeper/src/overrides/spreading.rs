@@ -79,7 +79,7 @@ impl Spreading {
         let is_sealed_afresh = std::mem::replace(&mut self.generation, generation) != generation;
         (self.deploy, self.is_outdated) =
             (deploy, overrides.in_force.values().any(|it| it.may_lack_devices_of(deploy)));
-        before.in_force.keys().filter(|it| overrides.lifted.contains(it)).for_each(|&subject| self.forget(subject));
+        before.in_force.keys().filter(|it| overrides.lifted.contains(*it)).for_each(|&subject| self.forget(subject));
         for (subject, saved, piece) in overrides.pieces_since(if is_sealed_afresh { &none } else { &before }) {
             let directive = Directive { subject, generation, saved: saved.saved, piece: piece.clone() };
             self.give_once(directive.id(), directive);

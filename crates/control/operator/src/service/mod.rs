@@ -122,6 +122,10 @@ impl Keeper for Service {
         self.inputs.offer(Input::PermitRequests { relay, requests });
     }
 
+    fn deliver_strays(&self, names: Vec<String>) {
+        self.inputs.offer(Input::Strays(names));
+    }
+
     fn deliver_from_the_field(&self, news: FromTheField) {
         match news {
             FromTheField::Found(found) => _ = self.inputs.offer(Input::Found(found)),

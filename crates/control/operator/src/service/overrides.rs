@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use poletop_keeper::Census;
+use poletop_keeper::{Census, printable};
 use poletop_plan::directive::{Confirmation, Headcount, Roll, Subject};
 use poletop_plan::evidence::Standing;
 use poletop_plan::schedule::Uptake;
@@ -154,6 +154,7 @@ impl Count {
         // The controller's thread must not wait for the lock.
         let answers = locked(&self.answers).clone();
         let (mut devices, mut running) = (BTreeMap::new(), vec![0; outputs.len()]);
+        let mut forgotten = BTreeMap::<_, usize>::new();
         for (gateway, ports) in ports {
             let mut roll = Roll::default();
             ports.iter().for_each(|(place, id)| roll.add(&outputs[*place].name, &outputs[*place].table, id));
@@ -161,6 +162,10 @@ impl Count {
             let answer = answers.get(gateway).filter(|it| it.ports == roll);
             let others =
                 answer.map(|it| BTreeMap::from_iter(it.others.iter().map(|(port, it)| (port.split_once('/'), *it))));
+            let named = others.iter().flatten().filter_map(|(port, _)| Some(port.as_ref()?.0));
+            named
+                .filter(|&name| outputs.iter().all(|it| it.name != name))
+                .for_each(|name| *forgotten.entry(name).or_default() += 1);
             for (place, id) in ports {
                 let (output, port) = (&outputs[*place], Some((&*outputs[*place].name, &**id)));
                 let standing =
@@ -181,13 +186,19 @@ impl Count {
             };
             (devices > 0).then(|| LeftRunning { output: output.name.clone(), devices, because })
         });
+        let because = "a restore has dropped it unknown to the keepers. Deploy a program that declares it";
+        let forgotten = forgotten.into_iter().map(|(output, devices)| LeftRunning {
+            output: printable(output),
+            devices,
+            because: because.to_owned(),
+        });
         Confirmations {
             not_current: doubt.clone(),
             devices: devices.len(),
             confirmed: devices.len() - unconfirmed.count(),
             unconfirmed: standings.keys().cloned().collect(),
             standings,
-            left_running: left_running.collect(),
+            left_running: left_running.chain(forgotten).collect(),
             is_final,
         }
     }

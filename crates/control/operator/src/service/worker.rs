@@ -88,6 +88,7 @@ pub enum Input {
     Numbered(u64),
     Revocations(Vec<poletop_plan::AnyRevocation>),
     SaveSeen(u64),
+    Strays(Vec<String>),
     Question(u64),
     Overrides(oneshot::Sender<Overrides>),
     Headcount(Headcount, oneshot::Sender<Option<CensusJob>>),
@@ -297,6 +298,7 @@ impl Worker {
             Input::Numbered(number) => self.keeper.handle_numbered(number),
             Input::Revocations(shown) => self.keeper.handle_shown_revocations(shown),
             Input::Question(number) => self.keeper.handle_question(number),
+            Input::Strays(names) => self.keeper.handle_strays(names),
             Input::SaveSeen(save) => self.keeper.handle_save_seen(save),
             Input::Overrides(reply) => {
                 let (overrides, not_current) = (self.keeper.overrides(usize::MAX), self.keeper.doubt_of_overrides());

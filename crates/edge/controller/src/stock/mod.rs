@@ -217,6 +217,12 @@ impl Stock {
         self.polled_with.keys().copied()
     }
 
+    /// On a keeper's board: the pollers that have an older slice, and no place in the published plan.
+    pub fn strays(&self) -> impl Iterator<Item = NodeId> {
+        let older = self.polled_with.iter().filter(|&(_, &revision)| revision < self.forks.plan);
+        older.map(|(&peer, _)| peer).filter(|peer| !self.published.contains_key(&peer.home_site()))
+    }
+
     pub fn lacks(&self, site: SiteId, revision: Revision) -> bool {
         self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
     }

@@ -4,6 +4,9 @@
 //! unless an override bounds it. An output that leaves the assignment with its device, or is declared `hold`, is *owed* the end of any
 //! lease that an earlier start may have left, which the disk or a permit tells.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
+
 use poletop_number::Number;
 use poletop_plan::kept::{Memo, SavedState};
 use poletop_plan::overrides::Allowed;
@@ -62,6 +65,18 @@ impl Outputs {
             port.scheduled.lacks_its_rows |= own.is_none() && Memo::MayBeBounded.of(row).is_some();
             port.bequest = None;
         }
+    }
+
+    /// Those that were left at some value other than 0 with no word of them in the assignment, though it has their devices.
+    /// A restore on keepers that never knew of an output does that.
+    pub fn forgotten(&self) -> impl Iterator<Item = &Port> {
+        let is_left = |it: &&Port| {
+            it.assigned.is_none() && it.last().is_some_and(|it| it.hold.is_none() && it.value != Number::ZERO)
+        };
+        let assigned = LazyCell::new(|| {
+            BTreeSet::from_iter(self.ports.iter().filter(|it| it.assigned.is_some()).map(|it| &it.device))
+        });
+        self.ports.iter().filter(is_left).filter(move |it| assigned.contains(&it.device))
     }
 
     /// Has the disk list each fail-safe that would be due if the gateway died now, and that its assignment would not tell the next start of.
