@@ -7,6 +7,7 @@ mod changes;
 mod costs;
 mod engine;
 mod explain;
+mod halting;
 mod incremental;
 mod instructions;
 mod names;
