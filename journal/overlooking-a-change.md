@@ -35,4 +35,6 @@ it was refused. That is the safe side, and a guard in the rule ends it.
 ## What is left
 
 A change is still refused if no rule is blamed, as when a compile only takes too long. So it is if the fault is in the `topology`, which overrides follow,
-or if a halt would list over 1,000 rows or 16 rules. A resume is tried after each change, and an endless view costs a second or two each time.
+or if a halt would list over 1,000 rows or 16 rules.
+
+A resume is tried after each change. At first that held up the next change, by a second or two for an endless view. Now it is first tried by the compiler of shadows.

@@ -1,6 +1,7 @@
 //! Logs the deploys by which the keepers halt and resume a program. See `job::halting`.
 
 use super::Purpose;
+use super::shadows::ShadowJob;
 use crate::Keeper;
 use crate::job::{Product, Task};
 
@@ -9,12 +10,16 @@ impl Keeper {
     pub(super) fn try_to_resume(&mut self) -> bool {
         let ahead = self.ahead();
         let case = (ahead.content.planned, self.knows_of_a_stop());
-        if ahead.loss.is_some() || ahead.content.programs.halted().next().is_none() || self.desk.tried_to_resume == case
+        if ahead.loss.is_some()
+            || self.desk.shadow.is_some()
+            || ahead.content.programs.halted().next().is_none()
+            || self.desk.tried_to_resume == case
         {
             return false;
         }
         self.desk.tried_to_resume = case;
-        self.start_job(Task::Resume, Purpose::Resume);
+        self.compile_beside(Task::Resume);
+        self.desk.shadow = Some(ShadowJob { asked: None, is_a_resume: true, began: self.now, result: None });
         true
     }
 

@@ -154,7 +154,9 @@ impl Desk {
         let is_long = |began: Instant| now - began >= LONG_COMPILE;
         let main = self.job.iter().filter(|job| is_long(job.1)).map(|(purpose, began)| (describe(purpose), *began));
         let shadow = self.shadow.iter().filter(|job| job.result.is_none() && is_long(job.began));
-        let both = main.chain(shadow.map(|job| (asked_for(job.asked.as_ref()), job.began)));
+        let beside =
+            |job: &ShadowJob| if job.is_a_resume { describe(&Purpose::Resume) } else { asked_for(job.asked.as_ref()) };
+        let both = main.chain(shadow.map(|job| (beside(job), job.began)));
         both.map(|(what, began)| Compiling { what, for_s: (now - began).as_secs() }).collect()
     }
 

@@ -4,10 +4,11 @@
 //! the moment when its compile began. They may have changed by the time it is saved, as they may at any time after;
 //! `promote` compiles it again.
 //!
-//! A limited key's deploy is first tried in the same way, so that one which is refused holds nobody up, however long it takes.
+//! A limited key's deploy and the resuming of a halted program are first tried in the same way, so that one which fails holds nobody up, however long it takes.
 
 use poletop_controller::Instant;
 
+use super::Purpose;
 use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::{Action, Keeper};
@@ -16,6 +17,8 @@ use crate::{Action, Keeper};
 pub struct ShadowJob {
     /// `None` once it has been turned away, because this keeper no longer leads.
     pub asked: Option<Asked>,
+    /// It tries whether a halted program could run.
+    pub is_a_resume: bool,
     pub began: Instant,
     pub result: Option<Result<Product, String>>,
 }
@@ -28,18 +31,26 @@ impl Keeper {
         let Some((ticket, request)) = self.take_shadow_request() else { return false };
         let result = self.objection(&request).map(Err);
         if result.is_none() {
-            let mut job = self.job(Task::Changes(vec![request.clone()]));
-            (job.sealed, job.is_beside) = (Default::default(), true);
-            self.actions.push_back(Action::Compile(job));
+            self.compile_beside(Task::Changes(vec![request.clone()]));
         }
-        self.desk.shadow = Some(ShadowJob { asked: Some((ticket, request)), began: self.now, result });
+        self.desk.shadow =
+            Some(ShadowJob { asked: Some((ticket, request)), is_a_resume: false, began: self.now, result });
         true
+    }
+
+    pub(super) fn compile_beside(&mut self, task: Task) {
+        let mut job = self.job(task);
+        (job.sealed, job.is_beside) = (Default::default(), true);
+        self.actions.push_back(Action::Compile(job));
     }
 
     /// Only while no other job runs, since that job has been told which revision comes next.
     pub(super) fn finish_shadow(&mut self) -> bool {
         let finished = self.desk.shadow.take_if(|job| job.result.is_some());
-        let Some(ShadowJob { asked, result: Some(mut result), .. }) = finished else { return false };
+        let Some(ShadowJob { asked, is_a_resume, result: Some(mut result), .. }) = finished else { return false };
+        if is_a_resume && result.is_ok() {
+            self.start_job(Task::Resume, Purpose::Resume);
+        }
         let Some((ticket, request)) = asked else { return true };
         if self.is_logged(&request.id) {
             // Another change has taken its id meanwhile.

@@ -625,6 +625,19 @@ fn whatever_a_tag_breaks_it_is_saved_and_holds_its_inverter_even_in_the_program_
 }
 
 #[test]
+fn no_change_waits_for_a_try_at_resuming_a_program() {
+    let mut cluster = Cluster::of_three_teams();
+    let frail = "fact thermal_cap(inverter; kw: number) at inverter. limit(I, 1 / Kw) if thermal_cap(I, Kw).";
+    cluster.save(deploy("frail.rules", &(text("market", 4) + frail)));
+    cluster.save(put("thermal_cap inverter=f1i0 kw=0"));
+    let leader = cluster.settle(3);
+    cluster.compile_time = seconds(4);
+    cluster.save(put("thermal_cap inverter=f1i1 kw=1"));
+    let ticket = cluster.send_as("bob", leader, put("thermal_cap inverter=f1i2 kw=1"));
+    assert!(cluster.run_until(seconds(5), |cluster| cluster.answers.contains_key(&ticket)));
+}
+
+#[test]
 fn a_program_whose_stop_a_fact_would_widen_is_halted_until_the_lift() {
     let mut cluster = Cluster::of_three_teams();
     let bid = "fact thermal_cap(inverter; kw: number) at inverter. output bid(inverter; kw: number) at inverter.
