@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Assignment, Atom, Column, Compare, Comparison, Expr, HeadTerm, Home, Kind, Model, Number, Program, Relation,
+    Aggregate, Assignment, Atom, Column, Compare, Comparison, Expr, HeadTerm, Home, Kind, Model, Number, Program,
+    Relation,
 };
 use crate::{RelationId, Role, Row, Rule, RuleId, Span, Stratum, Term, Type, Value, Variable};
 
@@ -22,11 +23,28 @@ const MOST_CHANGES: usize = 1_000;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Halt(Vec<Overlooked>);
 
-/// Where a rule starts in the text. `None` stands for them all.
-pub type Culprit = Option<usize>;
+/// What overlooks a change, from the least to the most. Each number is where a rule starts in the text.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Culprit {
+    /// Only the sums, counts and averages that the rule reads. So it still sees a tag on its own device.
+    Totals(usize),
+    Rule(usize),
+    /// All the rules that give one total or one fail-safe with it.
+    Kin(usize),
+    All,
+}
+
+impl Culprit {
+    pub fn start(self) -> Option<usize> {
+        match self {
+            Culprit::Totals(start) | Culprit::Rule(start) | Culprit::Kin(start) => Some(start),
+            Culprit::All => None,
+        }
+    }
+}
 
 /// While the fact has the `new` row, or no row with that key, the culprit reads the `old` in its place.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Overlooked {
     culprit: Culprit,
     fact: String,
@@ -54,9 +72,14 @@ impl Halt {
         self.0.iter().map(|it| it.culprit).collect()
     }
 
-    /// Has the culprit overlook all that differs between the facts of these models. False if there is nothing more for it to overlook.
-    pub fn overlook(&mut self, program: &Program, culprit: Culprit, models: [&Model; 2]) -> bool {
-        let mut is_more = false;
+    /// The first cell of each row of this fact that is overlooked.
+    pub fn first_cells<'a>(&'a self, fact: &'a str) -> impl Iterator<Item = Option<&'a str>> {
+        let rows = self.0.iter().filter(move |it| it.fact == fact).filter_map(|it| it.new.as_ref().or(it.old.as_ref()));
+        rows.map(|row| row.first().map(String::as_str))
+    }
+
+    /// Has the culprit overlook all that differs between the facts of these models.
+    pub fn overlook(&mut self, program: &Program, culprit: Culprit, models: [&Model; 2]) {
         for (id, fact) in program.relations.iter().enumerate().filter(|(_, it)| it.kind == Kind::Fact) {
             let [old, new] =
                 models.map(|it| BTreeMap::from_iter(it.rows[id].iter().map(|row| (&row[..fact.key_len], row))));
@@ -71,14 +94,10 @@ impl Halt {
                 if let Some(earlier) = self.0.iter().find(|it| leads_to(it, &change.old)) {
                     change.old = earlier.old.clone();
                 }
-                if !self.0.contains(&change) {
-                    self.0.retain(|it| !leads_to(it, &change.new));
-                    self.0.push(change);
-                    is_more = true;
-                }
+                self.0.retain(|it| !leads_to(it, &change.new));
+                self.0.push(change);
             }
         }
-        is_more
     }
 }
 
@@ -118,9 +137,16 @@ impl Program {
         Halt::split(&self.source.text).1.is_some()
     }
 
-    /// The rule in whose text this is.
-    pub fn culprit_at(&self, span: Span) -> Culprit {
-        self.rules.iter().map(|rule| rule.span).find(|it| it.range().contains(&span.start)).map(|it| it.start)
+    /// What could overlook a change for the sake of the rule in whose text this is, from the least to the most.
+    pub fn culprits_at(&self, span: Span) -> Vec<Culprit> {
+        let rule = self.rules.iter().map(|rule| rule.span).find(|it| it.range().contains(&span.start));
+        let some = rule.into_iter().flat_map(|Span { start, .. }| {
+            let own = self.rules_of(Culprit::Rule(start));
+            let totals = (!self.totals_behind(&own).is_empty()).then_some(Culprit::Totals(start));
+            let kin = Some(Culprit::Kin(start)).filter(|&it| self.rules_of(it) != own);
+            totals.into_iter().chain([Culprit::Rule(start)]).chain(kin)
+        });
+        some.chain([Culprit::All]).collect()
     }
 
     pub(crate) fn halt(&mut self, halt: &Halt) {
@@ -151,10 +177,13 @@ impl Program {
         let mut all = Vec::from_iter(halt.culprits().into_iter().map(|it| (it, self.rules_of(it))));
         let has_a_head_in = |stratum: &Stratum, &rule: &RuleId| stratum.relations.contains(&self.rules[rule].head);
         all.sort_by_key(|(culprit, rules)| {
-            (culprit.is_none(), self.strata.iter().position(|it| rules.iter().any(|rule| has_a_head_in(it, rule))))
+            (
+                *culprit == Culprit::All,
+                self.strata.iter().position(|it| rules.iter().any(|rule| has_a_head_in(it, rule))),
+            )
         });
         for (culprit, rules) in all {
-            let mut rules = if culprit.is_some() { rules } else { self.rules_of(None) };
+            let mut rules = if culprit == Culprit::All { self.rules_of(culprit) } else { rules };
             let mut copies = BTreeMap::new();
             for fact in 0..own_relations {
                 let relation = &self.relations[fact];
@@ -164,38 +193,56 @@ impl Program {
                     copies.insert(fact, self.add_view_without(fact, changes));
                 }
             }
-            let copied = self.copy_views_behind(&rules, own_relations, &mut copies);
-            rules.extend(copied);
-            let outlines = self.strata.iter_mut().filter(|it| it.rules.iter().any(|rule| rules.contains(rule)));
-            let chosen = self.rules.iter_mut().enumerate().filter(|(id, _)| rules.contains(id)).map(|(_, rule)| rule);
-            for rule in chosen.chain(outlines.flat_map(|it| &mut it.outline)) {
-                for atom in rule.atoms.iter_mut().chain(&mut rule.negated) {
-                    atom.relation = *copies.get(&atom.relation).unwrap_or(&atom.relation);
-                }
+            if matches!(culprit, Culprit::Totals(_)) {
+                let totals = self.totals_behind(&rules);
+                let copied =
+                    self.copy_views(&self.relations_behind(totals.clone()), &rules, own_relations, &mut copies);
+                self.have_read(&copied.collect(), &copies);
+                copies.retain(|view, _| totals.contains(view));
+            }
+            rules.extend(self.copy_views(&self.views_behind(&rules), &rules, own_relations, &mut copies));
+            self.have_read(&rules, &copies);
+        }
+    }
+
+    fn have_read(&mut self, rules: &BTreeSet<RuleId>, copies: &BTreeMap<RelationId, RelationId>) {
+        let outlines = self.strata.iter_mut().filter(|it| it.rules.iter().any(|rule| rules.contains(rule)));
+        let chosen = self.rules.iter_mut().enumerate().filter(|(id, _)| rules.contains(id)).map(|(_, rule)| rule);
+        for rule in chosen.chain(outlines.flat_map(|it| &mut it.outline)) {
+            for atom in rule.atoms.iter_mut().chain(&mut rule.negated) {
+                atom.relation = *copies.get(&atom.relation).unwrap_or(&atom.relation);
             }
         }
     }
 
-    /// Rules that give one total, one recursion or one fail-safe fault only together. Overrides follow the topology, so it overlooks nothing.
+    fn views_behind(&self, rules: &BTreeSet<RuleId>) -> BTreeSet<RelationId> {
+        self.relations_behind(rules.iter().flat_map(|&id| self.rules[id].reads()).map(|it| it.relation))
+    }
+
+    fn totals_behind(&self, rules: &BTreeSet<RuleId>) -> BTreeSet<RelationId> {
+        let adds_up =
+            |it: &HeadTerm| matches!(it.aggregate(), Some(Aggregate::Sum | Aggregate::Count | Aggregate::Avg));
+        let totals =
+            self.rules.iter().enumerate().filter(|(id, it)| !rules.contains(id) && it.terms.iter().any(adds_up));
+        &BTreeSet::from_iter(totals.map(|(_, it)| it.head)) & &self.views_behind(rules)
+    }
+
+    /// The rules of one recursion go together. Overrides follow the topology, so it overlooks nothing.
     fn rules_of(&self, culprit: Culprit) -> BTreeSet<RuleId> {
-        let whole = self.rules.iter().map(|rule| rule.span).find(|it| Some(it.start) == culprit);
+        let whole = self.rules.iter().map(|rule| rule.span).find(|it| Some(it.start) == culprit.start());
         let is_within = |it: &&Rule| !it.is_unfolded && whole.is_some_and(|all| all.range().contains(&it.span.start));
-        let (mut failsafes, mut views) = (BTreeSet::new(), BTreeSet::new());
+        let (mut failsafes, mut views, with_kin) =
+            (BTreeSet::new(), BTreeSet::new(), matches!(culprit, Culprit::Kin(_)));
         for rule in self.rules.iter().filter(is_within) {
-            failsafes.extend(rule.failsafe.then_some(rule.head));
+            failsafes.extend((with_kin && rule.failsafe).then_some(rule.head));
             let stratum = self.strata.iter().find(|it| it.relations.contains(&rule.head));
-            views.extend(
-                stratum
-                    .filter(|it| it.recursive || rule.aggregates())
-                    .into_iter()
-                    .flat_map(|it| &it.relations)
-                    .copied(),
-            );
+            let together = stratum.filter(|it| it.recursive || with_kin && rule.aggregates());
+            views.extend(together.into_iter().flat_map(|it| &it.relations).copied());
         }
         let of_the_topology = self.relations_behind(self.topology);
         let is_one = |rule: &Rule| {
             let goes_with_it = if rule.failsafe { &failsafes } else { &views }.contains(&rule.head);
-            (culprit.is_none() || is_within(&rule) || goes_with_it) && !of_the_topology.contains(&rule.head)
+            (culprit == Culprit::All || is_within(&rule) || goes_with_it) && !of_the_topology.contains(&rule.head)
         };
         (0..self.rules.len()).filter(|&id| is_one(&self.rules[id])).collect()
     }
@@ -283,20 +330,21 @@ impl Program {
         rule
     }
 
-    /// Adds to the `copies` each of the program's own views by which these rules read any that has one. Gives the new rules.
-    fn copy_views_behind(
+    /// Adds to the `copies` each of the program's own views, of those `behind` some readers, that reads any which has one. Gives the new rules.
+    fn copy_views(
         &mut self,
+        behind: &BTreeSet<RelationId>,
         readers: &BTreeSet<RuleId>,
         own_relations: usize,
         copies: &mut BTreeMap<RelationId, RelationId>,
     ) -> std::ops::Range<RuleId> {
-        let behind = self.relations_behind(readers.iter().flat_map(|&id| self.rules[id].reads()).map(|it| it.relation));
         let first = self.rules.len();
         for stratum in std::mem::take(&mut self.strata) {
             let reads_a_copy = |&id: &RuleId| self.rules[id].reads().any(|it| copies.contains_key(&it.relation));
             let (head, is_changed) = (stratum.relations[0], stratum.rules.iter().any(reads_a_copy));
             let is_a_view = head < own_relations && self.relations[head].kind == Kind::View && behind.contains(&head);
-            if is_changed && is_a_view && !stratum.rules.iter().all(|rule| readers.contains(rule)) {
+            let has_no_copy = !stratum.relations.iter().any(|it| copies.contains_key(it));
+            if is_changed && is_a_view && has_no_copy && !stratum.rules.iter().all(|rule| readers.contains(rule)) {
                 let mut copy = stratum.clone();
                 for view in &mut copy.relations {
                     *view = *copies.entry(*view).or_insert(self.add_copy_of(*view));

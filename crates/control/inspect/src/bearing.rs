@@ -18,12 +18,14 @@ struct Search<'a> {
     steps_left: usize,
 }
 
-/// By output and state that the rows can affect, its devices. `ids` are their first cells.
+/// By output and state that the rows can affect, its devices. `ids` are their first cells. Only `by_totals` does a row
+/// reach the others in its group.
 pub fn devices_borne_on<'a>(
     program: &'a Program,
     grid: &'a Grid,
     fact: RelationId,
     ids: Among<'a>,
+    by_totals: bool,
 ) -> Option<Vec<(&'a str, Among<'a>)>> {
     let mut search = Search { program, grid, steps_left: MOST_STEPS };
     let mut columns = vec![None; program.relations[fact].columns.len()];
@@ -33,7 +35,14 @@ pub fn devices_borne_on<'a>(
         let readers = program.rules.iter().flat_map(|rule| rule.reads().map(move |atom| (rule, atom)));
         for (rule, atom) in readers.filter(|(_, atom)| atom.relation == relation) {
             search.steps_left = search.steps_left.checked_sub(1)?;
-            let columns = search.heads(rule, atom.terms.iter().map(variable).zip(changed[&relation].clone()).collect());
+            let given = Vec::from_iter(atom.terms.iter().map(variable).zip(changed[&relation].clone()));
+            let is_kept = |(it, ids): &(Option<usize>, Among)| {
+                ids.is_some() && it.is_some() && rule.terms.iter().any(|term| variable_in_a_head(term) == *it)
+            };
+            if rule.aggregates() && !by_totals && !given.iter().any(is_kept) {
+                continue;
+            }
+            let columns = search.heads(rule, given);
             let state =
                 if let Role::Commands { state } = program.relations[rule.head].role { Some(state) } else { None };
             for head in state.into_iter().chain([rule.head]) {
@@ -132,7 +141,8 @@ mod tests {
                 failsafe out(U, 1) if unit(U, _). {rules}"
             );
             let program = poletop_language::check("tag.rules", &text).unwrap();
-            let all = devices_borne_on(&program, &grid, program.relation_named("tag").unwrap(), Some(["u1"].into()));
+            let all =
+                devices_borne_on(&program, &grid, program.relation_named("tag").unwrap(), Some(["u1"].into()), true);
             all.unwrap().remove(0).1.map(|ids| Vec::from_iter(ids).join(" "))
         };
         assert_eq!(devices("out(U, 0) if tag(U).").as_deref(), Some("u1"));

@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use poletop_keeper::Snapshot;
+use poletop_language::Number;
 use poletop_plan::overrides::Override;
 use poletop_plan::{OutputKind, Revision, Timing};
 use poletop_protocol::report::{OutputReport, Report};
@@ -65,7 +66,12 @@ impl Inspector {
         };
         for (site, gateway, output) in world.outputs(sites.clone()) {
             let bounds = if has_switched { output.overrides(None, &world, &snapshot.overrides) } else { Vec::new() };
-            if !includes(&output.port, output.latest_revision()) && bounds.is_empty() && !is_undecided {
+            let halted = touched.as_ref().and_then(|it| it.overlooked_at(&output.port));
+            if !includes(&output.port, output.latest_revision())
+                && bounds.is_empty()
+                && !is_undecided
+                && halted.is_none()
+            {
                 continue;
             }
             let Some(table) = world.table_of(output) else { continue };
@@ -73,7 +79,11 @@ impl Inspector {
             {
                 None => Verdict::Silent,
                 Some((report, Some(it))) if !lacks_it(site, report) && !is_undecided && has_all(it, &bounds) => {
-                    output.verdict(it, needed)
+                    let is_off = output.failsafe().is_some_and(|it| it <= Number::ZERO)
+                        && it.written.is_some_and(|it| it.value <= Number::ZERO);
+                    halted
+                        .filter(|_| !is_off)
+                        .map_or_else(|| output.verdict(it, needed), |it| Verdict::Overlooked(it.clone()))
                 }
                 Some(_) => Verdict::Behind,
             };
@@ -128,7 +138,7 @@ fn sum_up(devices: BTreeMap<String, Verdict>) -> Reach {
             Verdict::Unseen => &mut reach.unseen,
             Verdict::Untaken | Verdict::Behind | Verdict::Uncommanded | Verdict::Contradicted => &mut reach.on_its_way,
             Verdict::Unwritten(_) | Verdict::Silent => &mut reach.out_of_reach,
-            Verdict::Overridden(_) | Verdict::Unclaimed(..) => &mut reach.overruled,
+            Verdict::Overridden(_) | Verdict::Unclaimed(..) | Verdict::Overlooked(_) => &mut reach.overruled,
         };
         list.push(device.clone());
         reach.reasons.insert(device, verdict.to_string());

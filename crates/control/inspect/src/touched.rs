@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_keeper::Snapshot;
-use poletop_language::{Model, Number, Program, RelationId, Role, Type};
+use poletop_language::{Halt, Model, Number, Program, RelationId, Role, Type};
 use poletop_plan::{ProgramName, Revision};
 use poletop_reference::restraints;
 
@@ -12,12 +12,16 @@ use crate::bearing::{Among, devices_borne_on};
 use crate::world::{Atlas, Port, SiteIndex};
 use crate::{Error, Inspector};
 
+type BorneOn<'s> = Vec<(&'s str, Among<'s>)>;
+
 pub struct Touched<'s> {
     fact: &'s str,
     /// The first cells of its rows.
     ids: BTreeSet<&'s str>,
     /// The outputs and states that the rows can affect, each with its devices. `None` if that cannot be told.
-    borne_on: Option<Vec<(&'s str, Among<'s>)>>,
+    borne_on: Option<BorneOn<'s>>,
+    /// The halted programs that overlook some of the rows, each with what those would bear on at first hand.
+    overlooked: Vec<(&'s ProgramName, Option<BorneOn<'s>>)>,
     /// Whether it can end a program's claim on a device that another goes on setting, and whose plans then stay as they are.
     may_end_a_claim: bool,
     /// Whether some rule that moves a state reads it.
@@ -41,8 +45,17 @@ impl<'s> Touched<'s> {
         let first = readers.first().and_then(|&(program, fact)| program.relations[fact].columns.first());
         let ids: Among =
             first.and_then(|first| keys.iter().map(|key| key.get(&first.name).map(String::as_str)).collect());
-        let each = readers.iter().map(|&(program, fact)| devices_borne_on(program, &atlas.deployed, fact, ids.clone()));
+        let each =
+            readers.iter().map(|&(program, fact)| devices_borne_on(program, &atlas.deployed, fact, ids.clone(), true));
         let borne_on = each.collect::<Option<Vec<_>>>().map(|each| each.concat());
+        let is_one_of_them =
+            |first: Option<&str>| first.zip(ids.as_ref()).is_none_or(|(first, ids)| ids.contains(first));
+        let overlooks =
+            |it: &Program| Halt::split(&it.source.text).1.is_some_and(|it| it.first_cells(fact).any(is_one_of_them));
+        let halted = readers.iter().filter(|(program, _)| overlooks(program));
+        let overlooked = halted
+            .map(|&(it, fact)| (&it.name, devices_borne_on(it, &atlas.deployed, fact, ids.clone(), false)))
+            .collect();
         let covers_by_it = |&(program, fact): &(&Program, RelationId)| {
             let read = program.rules.iter().filter(|rule| rule.failsafe).flat_map(|rule| rule.reads());
             !program.name.is_main() && program.relations_behind(read.map(|atom| atom.relation)).contains(&fact)
@@ -52,7 +65,15 @@ impl<'s> Touched<'s> {
             let commands = (0..program.relations.len()).filter_map(|it| program.commands_of(it));
             program.relations_behind(commands).contains(&fact)
         });
-        Some(Touched { fact, ids: ids.unwrap_or_default(), borne_on, may_end_a_claim, moves_a_state })
+        Some(Touched { fact, ids: ids.unwrap_or_default(), borne_on, overlooked, may_end_a_claim, moves_a_state })
+    }
+
+    /// A halted program that may give this output a value as if the rows had not changed.
+    pub fn overlooked_at(&self, (output, device): &Port) -> Option<&ProgramName> {
+        let has_it = |(name, devices): &(&str, Among)| {
+            **name == **output && devices.as_ref().is_none_or(|it| it.contains(&**device))
+        };
+        self.overlooked.iter().find(|(_, all)| all.as_ref().is_none_or(|all| all.iter().any(has_it))).map(|it| it.0)
     }
 
     /// `is_replanned` if some plan of the output has changed since.

@@ -28,6 +28,8 @@ pub enum Verdict {
     Overridden(Number),
     /// This program's rules would give it that, if the program claimed it.
     Unclaimed(ProgramName, Number),
+    /// This program is halted, and some rule of it goes on without the rows.
+    Overlooked(ProgramName),
 }
 
 impl Verdict {
@@ -101,6 +103,7 @@ impl fmt::Display for Verdict {
             Verdict::Overridden(value) => {
                 write!(f, "an override keeps it at {}, whatever the rules give", value.short())
             }
+            Verdict::Overlooked(program) => write!(f, "{program} is halted, and may set it as if nothing had changed"),
             Verdict::Unclaimed(program, value) => {
                 write!(
                     f,

@@ -1,7 +1,7 @@
 //! Random programs whose rules overlook a random change of facts, as the keepers have a faulty one do.
 
 use poletop_compiler::{Options, Planner};
-use poletop_language::{Grid, Halt, Kind, Model, Program, Readings, check};
+use poletop_language::{Culprit, Grid, Halt, Kind, Model, Program, Readings, check};
 use poletop_random::{World, with_states};
 use poletop_reference::Reference;
 use rayon::prelude::*;
@@ -40,17 +40,17 @@ fn views_kept_from_a_change(seed: u64) -> usize {
         Some(Vec::from_iter((0..plain.relations.len()).map(|id| run.rows(id))))
     };
     let (before, after, mut hidden) = (views(&plain, &grids[0]).unwrap(), views(&plain, &grids[1]), 0);
-    let some = plain.rules.iter().skip(seed as usize % 3).step_by(3).map(|rule| plain.culprit_at(rule.span));
-    for culprit in some.chain([None]) {
+    let some = plain.rules.iter().skip(seed as usize % 3).step_by(3).flat_map(|rule| plain.culprits_at(rule.span));
+    for culprit in std::collections::BTreeSet::from_iter(some.chain([Culprit::All])) {
         let mut halt = Halt::default();
         halt.overlook(&plain, culprit, models.each_ref());
         let halted = check("random.rules", &halt.after(&text).unwrap()).unwrap();
         let ([unchanged, changed], context) = (grids.each_ref().map(|it| views(&halted, it)), &halted.source.text);
-        assert!(unchanged.is_some() && (changed.is_some() || culprit.is_some()), "seed {seed}:\n{context}");
+        assert!(unchanged.is_some() && (changed.is_some() || culprit != Culprit::All), "seed {seed}:\n{context}");
         for view in (0..plain.relations.len()).filter(|&id| plain.relations[id].kind == Kind::View) {
             assert_eq!(unchanged.as_ref().unwrap()[view], before[view], "seed {seed}:\n{context}");
             let mut own = plain.rules.iter().filter(|rule| rule.head == view);
-            let overlooks = culprit.is_none() || own.all(|rule| plain.culprit_at(rule.span) == culprit);
+            let overlooks = culprit == Culprit::All || own.all(|rule| culprit == Culprit::Rule(rule.span.start));
             if let Some(changed) =
                 changed.as_ref().filter(|_| overlooks && !plain.relations_behind(plain.topology).contains(&view))
             {

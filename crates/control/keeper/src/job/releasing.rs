@@ -88,11 +88,15 @@ fn let_go(before: &Content, after: &Content, facts: &[&str]) -> Option<BTreeMap<
         now.copied().into_iter().chain(otherwise).all(|it| it > was) && now.is_none_or(is_let_go)
     });
 
-    // The grid model may take back what only its own rows did.
+    // The rows did not hold what was held as tightly without them. But any that keeps a device off is relied on.
     let mut by_the_model = Bounds::default();
     olds.iter()
         .for_each(|program| by_the_model.add(search.around(olds, program, models[0], devices(program, held.keys()))));
-    held.retain(|key, was| by_the_model.by_facts.get(key).is_none_or(|it| it > was));
+    let bites =
+        |side: &Side, was: Number| by_the_model.otherwise.get(side).copied().flatten().is_none_or(|it| it > was);
+    held.retain(|key, &mut was| {
+        by_the_model.by_facts.get(key).is_none_or(|&it| it > was) && (was <= Number::ZERO || bites(&key.1, was))
+    });
     Some(held)
 }
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_language::belonging::ids_of;
-use poletop_language::{Diagnostic, Diagnostics, Grid, Program};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, Rule};
 use poletop_plan::overrides::Allowed;
 
 use super::before::Ports;
@@ -35,7 +35,11 @@ pub(super) fn check([old, new]: &[Ports; 2], grid: &Grid, suspects: &[Program]) 
             "keep it a leased output, with the `stop` value or the fail-safe that it has, or lift the stop first";
         let mut error = Diagnostic::error(title).help(help);
         for program in suspects {
-            if let Some(rule) = program.rules.iter().find(|it| it.failsafe && program.relations[it.head].name == name) {
+            let reads_a_fact = |it: &&Rule| {
+                program.relations_behind([it.head]).iter().any(|&it| program.relations[it].kind == Kind::Fact)
+            };
+            let own = program.rules.iter().find(|it| it.failsafe && program.relations[it.head].name == name);
+            if let Some(rule) = own.filter(reads_a_fact) {
                 error = error.at(&program.source, rule.span, "the stop goes by this fail-safe");
             }
         }

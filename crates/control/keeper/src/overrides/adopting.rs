@@ -116,10 +116,15 @@ impl Keeper {
         }
     }
 
-    /// A timed override that was found in the field has only a date for its end. That is read once an operator's calendar is known too.
+    /// A timed override that was found in the field has only a date for its end. While a loss stands, that is not read until an
+    /// operator's calendar is known too.
     pub(super) fn time_the_adopted(&mut self) {
-        let Some((then_s, then)) = self.overrides.operators_time.filter(|_| self.is_in_office()) else { return };
-        let present = self.clock.wall.min(Duration::from_secs(then_s) + (self.now - then));
+        let (ahead, wall) = (self.ahead(), self.clock.wall);
+        let operators =
+            self.overrides.operators_time.map(|(then_s, then)| Duration::from_secs(then_s) + (self.now - then));
+        let may_never_be_told = ahead.loss.is_none() && !ahead.content.deploys.is_empty();
+        let present = operators.or(may_never_be_told.then_some(wall)).filter(|_| self.is_in_office());
+        let Some(present) = present.map(|it| it.min(wall)) else { return };
         let untimed = self.ahead().overrides.in_force.iter().filter(|(_, it)| it.ends.is_none());
         let timed = untimed.filter_map(|(&subject, saved)| {
             let left = Duration::from_secs(saved.terms.until_unix_s?).saturating_sub(present);

@@ -125,6 +125,10 @@ fn a_rule_that_still_reads_a_tag_may_not_let_its_device_go() {
     // A limit may be tuned for as long as it bites.
     cluster.save(with(&tagged("4")));
     cluster.assert_refuses(with(&tagged("9")), "--shelve tag");
+    cluster.save(with(&tagged("9")).shelving(vec!["tag".into()]));
+    // What holds nothing has nothing to lose.
+    cluster.save(with(&tagged("12")));
+    cluster.save(with(&tagged("4")));
     cluster.save(with(&format!("{} limit(F, 2) if feeder(F, _).", tagged("9"))));
 }
 

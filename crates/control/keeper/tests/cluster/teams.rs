@@ -609,6 +609,7 @@ fn whatever_a_tag_breaks_it_is_saved_and_holds_its_inverter_even_in_the_program_
         "output bid(inverter; kw: number) at inverter. bid(I, 5) if inverter(I, _, _), not tag(I).
             failsafe bid(I, 1) if inverter(I, _, _). failsafe bid(I, 0) if out(I)."
             .to_owned(),
+        format!("{free} failsafe limit(I, 0) if tag(I). failsafe limit(I, 1 / N) if inverter(I, _, _), free(N)."),
         "up(I, max 1) if tag(I). up(I, max N) if tag(I), up(I, N). limit(I, N) if up(I, N).".to_owned(),
     ];
     for (fault, program) in faults.iter().flat_map(|it| [(it, "main"), (it, "market")]) {
@@ -622,6 +623,32 @@ fn whatever_a_tag_breaks_it_is_saved_and_holds_its_inverter_even_in_the_program_
         cluster.save(delete("tag inverter=f1i0"));
         assert!(cluster.halted().is_empty());
     }
+}
+
+#[test]
+fn a_tag_that_acts_through_the_faulty_rule_or_its_kin_still_holds() {
+    let free = r#"free(sum 0) if inverter(_, _, _). free(sum 1) if inverter("f1i0", _, _), not tag("f1i0")."#;
+    for rules in [
+        "most(I, min 0) if tag(I). most(I, min Kw) if inverter(I, _, _), free(N), Kw = 9 / N. limit(I, Kw) if most(I, Kw).",
+        "failsafe limit(I, 0) if tag(I). failsafe limit(I, 1 / N) if inverter(I, _, _), not tag(I), free(N). limit(I, 9) if inverter(I, _, _), not tag(I).",
+        "part(I, 0) if tag(I). part(I, 9) if inverter(I, _, _), not tag(I). limit(I, W / N) if part(I, W), free(N).",
+    ] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(
+            deploy("frail.rules", &format!("{SHARED} fact tag(inverter) at inverter. {free} {rules}")).shelving_all(),
+        );
+        cluster.save(put("tag inverter=f1i0"));
+        assert!(cluster.rows_of("main", "failsafe").contains(&"f1i0 Some(0.000000)".to_owned()), "{rules}");
+    }
+}
+
+#[test]
+fn a_slip_that_turns_nothing_off_halts_no_grid() {
+    let mut cluster = Cluster::of(3);
+    let rules =
+        "fact cap(inverter; kw: number) at inverter. limit(I, Kw) if cap(I, Kw). limit(I, Kw * 1000) if cap(I, Kw).";
+    cluster.save(deploy("frail.rules", &format!("{SHARED} {rules}")).shelving_all());
+    cluster.assert_refuses(put("cap inverter=f1i0 kw=9999999999"), "frail.rules");
 }
 
 #[test]
