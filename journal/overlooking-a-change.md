@@ -24,12 +24,24 @@ the checked program: the culprit, and its own copy of each view behind it, read 
 
 - An entry counts only while the fact has exactly the row that broke the rule. A later put of that key is seen again.
 - All other rules see every fact, so `limit(I, 0) if tag(I)` still holds the inverter. So do the unfolded bounds of the culprit.
-- If the same rule is blamed twice, all rules overlook the change, and the put's warning says so.
 - The program still claims no more than its fail-safes, since the culprit may be the rule that should have tightened.
 - The new rules compare variables with the ids. With literal ids in their heads, the planner could not have divided the grid.
 
-**When.** A slip in a fact should not fail a grid safe. So a program is halted only if another one reads the fact, or if the put holds some device further by a rule
-that does not overlook it. `main` is halted only in the second case. A tag on one feeder can then take the whole grid to its fail-safes, with an alarm, where
+## As little as will do
+
+I first had the whole culprit overlook the change, with every rule of the same total or fail-safe. A tester showed within the hour that this hid the tag from the very
+rules by which it acts, while `put --wait` said "In force". Most such faults come by way of a total, such as a count of untagged inverters that falls to 0. So there
+are now four steps, and each is tried only if the same rule is blamed again:
+
+1. Only the sums, counts and averages that the rule reads stay as they were. It sees a tag on its own device.
+2. The rule itself overlooks the change.
+3. So do the other rules of its total or its fail-safe.
+4. All rules do, and the put's warning says so.
+
+Any step can still hide a row, so `--wait` confirms no device that the row bears on at first hand, unless its value and its fail-safe are 0.
+
+**When.** A slip in a fact should not fail a grid safe. So a program is halted only if another one reads the fact, or if the put turns some device off by a rule
+that does not overlook it. A row with no number to mistype need only hold one. `main` is halted only in the second case. A tag on one feeder can then take the whole grid to its fail-safes, with an alarm, where
 it was refused. That is the safe side, and a guard in the rule ends it.
 
 ## What is left

@@ -18,8 +18,9 @@ None was measured.
 
 The rule is that time begins at the later of the leader's and the operator's dates, and the present is the earlier. One wrong calendar then only makes something last longer, or a question be asked.
 
-An override that is found in the field has no operator at hand. It has no end until an unlimited key sends this leader any change, as the restore or deploy that
-answers a loss does. **Cost:** one that turns up under a later leader lasts until that is sent a change.
+An override that is found in the field has no operator at hand. While a loss stands it has no end, until an unlimited key sends this leader a change, as the restore or
+deploy that answers the loss does. I first had every leader wait so, and an `--at-least` that turned up under a later one never ended. Such a leader now goes by its own calendar,
+so one that is far ahead can still end it early.
 
 ## A lift and a clock that stood still
 

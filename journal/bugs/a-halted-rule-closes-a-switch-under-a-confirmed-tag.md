@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `Program::overlook` (`crates/compile/language/src/halting.rs`) hides the tag from the view's `not tag(B)`. Fail-safes bound only leased outputs, so `hold` commands and states go on from the old rows.
 
-**Fix.** Open.
+**Fix.** A halt overlooks [as little as will do](../overlooking-a-change.md#as-little-as-will-do), so `not tag(B)` sees the tag. `--wait` does not confirm such a switch.
 
 **Test.** The story `a_halted_rule_closes_a_switch_under_a_confirmed_tag`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `rules_of` makes every rule of one aggregate a culprit, so `Program::overlook` (`crates/compile/language/src/halting.rs`) hides the tag from `allowed(I, min 0) if tag(I)` too. `--wait` asks only whether devices follow the plan, and not whether the plan overlooks the row.
 
-**Fix.** Open.
+**Fix.** A halt overlooks [as little as will do](../overlooking-a-change.md#as-little-as-will-do), which here is one total. `--wait` confirms no device that a halted rule may set without the row, unless it is off; the story `a_row_that_a_halted_rule_overlooks_is_confirmed` shows that.
 
 **Test.** The story `a_halted_rule_overlooks_the_tag_that_is_then_confirmed`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `let_go` (`crates/control/keeper/src/job/releasing.rs`) compares the new bound with what other rules give, but not the old one, which was no tighter than those either.
 
-**Fix.** Open.
+**Fix.** A bound above 0 counts only if it was tighter than what the other rules always gave.
 
 **Test.** The story `a_higher_rating_needs_leave_to_shelve_rows_that_hold_nothing`, in `testbed/checks/bugs`.

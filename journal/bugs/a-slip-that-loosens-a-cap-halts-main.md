@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `is_held_further` (`crates/control/keeper/src/job/halting.rs`) counts any new pair of device and value, even one that is looser than before, or than the device's other bounds.
 
-**Fix.** Open.
+**Fix.** A row with a number counts as a tag only if it turns some device off.
 
 **Test.** The story `a_slip_that_loosens_a_cap_halts_main`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `time_the_adopted` (`crates/control/keeper/src/overrides/adopting.rs`) waits for `operators_time`, which only the keeper that was sent a change has, and only in memory. [The design](../two-calendars.md) names this cost, but no tool shows it.
 
-**Fix.** Open.
+**Fix.** A leader waits for an operator's calendar only while a loss stands. Otherwise it goes by its own.
 
 **Test.** The story `a_timed_override_that_a_later_leader_finds_never_ends`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `stopping::check` blames the fail-safe of every program that has the output. `halt_for` (`crates/control/keeper/src/job/halting.rs`) takes the last by name, and has all its rules overlook the tag before it tries the next.
 
-**Fix.** Open.
+**Fix.** Only a fail-safe that some fact bears on is blamed. Once the change compiles, each halt that it can do without is dropped.
 
 **Test.** The story `under_a_stop_a_shared_output_has_a_crews_tag_refused`, in `testbed/checks/bugs`.
