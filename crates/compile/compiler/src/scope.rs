@@ -3,11 +3,11 @@
 //! Cells are ordered by their keys and texts are ranked afresh, so a fact that another scope uses, or the order of a
 //! CSV file, cannot change this scope's plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use petgraph::graph::DiGraph;
-use poletop_plan::{Cell, CellId, Derivation, Word};
+use poletop_plan::{Cell, CellId, Derivation, NodeId, Word};
 use rustc_hash::FxHashMap;
 
 use crate::clusters::Clusters;
@@ -27,6 +27,8 @@ pub struct Scope {
     pub clusters: Clusters,
     /// Whether it holds every tiny connected piece that has these sites, rather than one large one.
     pub is_packed: bool,
+    /// Those that have one of its tiny pieces to themselves.
+    pub lone_gateways: BTreeSet<NodeId>,
 }
 
 pub struct ScopeCell {
@@ -76,8 +78,9 @@ impl Scope {
         }
 
         let places = places(&cells);
-        let (sites, clusters) = Default::default();
-        let mut scope = Scope { cells, constants, derivations: Lists::new(), sites, clusters, is_packed: false };
+        let (sites, clusters, lone_gateways) = Default::default();
+        let mut scope =
+            Scope { cells, constants, derivations: Lists::new(), sites, clusters, is_packed: false, lone_gateways };
         for cell in &scope.cells {
             let renamed = derivations(cell.id).iter().map(|derivation| renamed(derivation, |read| places[&read]));
             scope.derivations.push(renamed.map(with_sorted_negations)).sort_unstable();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use petgraph::unionfind::UnionFind;
 use poletop_engine::Evaluator;
 use poletop_language::{CONTROLLER, Gateways, Home, Kind, Model, Role, Type};
-use poletop_plan::{CellId, Circuit, Derivation, Step};
+use poletop_plan::{CellId, Circuit, Derivation, NodeId, Step};
 use rayon::prelude::*;
 
 use crate::clusters::Clusters;
@@ -47,10 +47,15 @@ pub fn scopes(
     join_states_to_remote_commands(ground, &changing, &homes, &mut connected);
     let members = changing.into_iter().chain(fixed.into_iter().filter(|&cell| homes[cell as usize].is_some()));
     let pieces = Lists::grouped(homes.len(), members.map(|cell| (connected.find_mut(cell), cell)));
-    let packed = pack((0..homes.len()).map(|root| &pieces[root]).filter(|piece| !piece.is_empty()), &homes);
+    let pieces = (0..homes.len()).map(|root| &pieces[root]).filter(|cells| !cells.is_empty());
+    let packed = pack(&Vec::from_iter(pieces.map(|cells| Piece::new(cells, &homes))), ground, names, &homes);
 
     let ground = &*ground;
-    let scope = |(cells, is_packed): (Vec<CellId>, bool)| Scope { is_packed, ..Scope::new(ground, &cells, &homes) };
+    let scope = |Pack { cells, is_packed, lone_gateways }| Scope {
+        is_packed,
+        lone_gateways,
+        ..Scope::new(ground, &cells, &homes)
+    };
     let mut scopes: Vec<Scope> = packed.into_par_iter().map(scope).collect();
     scopes.par_iter_mut().for_each(|scope| {
         scope.rank_texts(ground);
@@ -148,18 +153,70 @@ fn fold(ground: &mut Ground, cells: &[CellId]) {
     }
 }
 
-/// The cells of each scope, and whether it is made of tiny pieces.
-fn pack<'a>(pieces: impl Iterator<Item = &'a [CellId]>, homes: &[Option<Site>]) -> Vec<(Vec<CellId>, bool)> {
-    let (mut large, mut tiny) = (Vec::new(), BTreeMap::<Vec<Site>, Vec<CellId>>::new());
-    for piece in pieces {
-        let mut sites: Vec<Site> = piece.iter().filter_map(|&cell| homes[cell as usize]).take(TINY).collect();
-        if sites.len() == TINY {
-            large.push((piece.to_vec(), false));
-        } else {
-            sites.sort_unstable();
-            sites.dedup();
-            tiny.entry(sites).or_default().extend(piece);
+/// One connected piece.
+struct Piece<'a> {
+    cells: &'a [CellId],
+    is_tiny: bool,
+    /// Each once. Of a large piece they may stop short at two.
+    sites: Vec<Site>,
+}
+
+impl<'a> Piece<'a> {
+    fn new(cells: &'a [CellId], homes: &[Option<Site>]) -> Piece<'a> {
+        let all = || cells.iter().filter_map(|&cell| homes[cell as usize]);
+        let mut sites = Vec::from_iter(all().take(TINY));
+        let is_tiny = sites.len() < TINY;
+        sites.extend(all().find(|site| *site != sites[0]));
+        sites.sort_unstable();
+        sites.dedup();
+        Piece { cells, is_tiny, sites }
+    }
+
+    /// That of each of its readings and setpoints.
+    fn gateways(&self, ground: &Ground, names: &Gateways, homes: &[Option<Site>]) -> impl Iterator<Item = NodeId> {
+        self.cells.iter().filter(|&&cell| homes[cell as usize].is_some()).filter_map(|&cell| {
+            let relation = ground.relation(cell);
+            let table = relation.device_table().filter(|_| relation.kind.is_input() || relation.kind.is_output())?;
+            let id = ground.skeleton.texts.text(ground.key(cell)[0]);
+            Some(NodeId::of(&names.name(&ground.skeleton.program.relations[table].name, id)))
+        })
+    }
+}
+
+/// The cells of one scope, with its [`Scope::is_packed`] and its [`Scope::lone_gateways`].
+#[derive(Default)]
+struct Pack {
+    cells: Vec<CellId>,
+    is_packed: bool,
+    lone_gateways: BTreeSet<NodeId>,
+}
+
+/// Each scope costs its gateways their renewals. So a tiny piece that has one gateway, such as the rule of an exempt inverter, rides with any
+/// large piece that has that gateway and only its site. In a wider one its leases would age with other sites' readings.
+fn pack(pieces: &[Piece], ground: &Ground, names: &Gateways, homes: &[Option<Site>]) -> Vec<Pack> {
+    let lone_gateway = |piece: &Piece| {
+        let mut all = Some(piece).filter(|it| it.is_tiny && it.sites.len() == 1)?.gateways(ground, names, homes);
+        all.next().filter(|&first| all.all(|other| other == first))
+    };
+    let lone: Vec<Option<NodeId>> = pieces.par_iter().map(lone_gateway).collect();
+    let mut riders = BTreeMap::<Site, BTreeMap<NodeId, Vec<usize>>>::new();
+    for (at, gateway) in lone.iter().enumerate().filter_map(|(at, gateway)| Some((at, (*gateway)?))) {
+        riders.entry(pieces[at].sites[0]).or_default().entry(gateway).or_default().push(at);
+    }
+    let mut carriers = UnionFind::new(pieces.len());
+    for (at, piece) in pieces.iter().enumerate().filter(|(_, it)| !it.is_tiny && it.sites.len() == 1) {
+        let Some(riders) = riders.get(&piece.sites[0]) else { continue };
+        for gateway in BTreeSet::from_iter(piece.gateways(ground, names, homes)) {
+            riders.get(&gateway).into_iter().flatten().for_each(|&rider| _ = carriers.union(at, rider));
         }
     }
-    large.into_iter().chain(tiny.into_values().map(|cells| (cells, true))).collect()
+    let (mut large, mut tiny) = (BTreeMap::<usize, Pack>::new(), BTreeMap::<&[Site], Pack>::new());
+    large.extend((0..pieces.len()).filter(|&at| !pieces[at].is_tiny).map(|at| (carriers.find(at), Pack::default())));
+    for (at, piece) in pieces.iter().enumerate() {
+        let pack = (large.get_mut(&carriers.find(at)))
+            .unwrap_or_else(|| tiny.entry(&piece.sites).or_insert(Pack { is_packed: true, ..Pack::default() }));
+        pack.cells.extend(piece.cells);
+        pack.lone_gateways.extend(lone[at]);
+    }
+    large.into_values().chain(tiny.into_values()).collect()
 }

@@ -1,12 +1,13 @@
 //! The little that scopes must know of each other, kept for each scope so that the rest of it need not be.
 //!
-//! Scopes affect each other in two ways. Tiny ones with the same sites are packed into one. And a tree avoids the
+//! Scopes affect each other in two ways. Tiny ones with the same sites are packed into one, or ride with a large one. And a tree avoids the
 //! controllers that earlier trees have loaded. Both are decided again near every change, from outlines alone.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use poletop_language::{RelationId, Type, Value};
+use poletop_plan::NodeId;
 
 use super::links::LinkColumns;
 use super::rows::LinkId;
@@ -22,7 +23,8 @@ pub struct Outline {
     name: (RelationId, Vec<Value>),
     pub needs: Needs,
     is_packed: bool,
-    /// An id of each piece that the scope draws on. Only a packed one draws on more than one.
+    pub lone_gateways: Vec<NodeId>,
+    /// An id of each piece that the scope draws on. Only one that has tiny pieces draws on more than one.
     pub anchors: Vec<LinkId>,
 }
 
@@ -41,8 +43,9 @@ impl Outline {
             Some(LinkId::new(link.table, ground.skeleton.texts.text(id)))
         };
         let cells = scope.cells.iter().filter(|cell| cell.home.is_some()).map(|cell| cell.id);
+        let has_tiny_pieces = scope.is_packed || !scope.lone_gateways.is_empty();
         let anchors: BTreeSet<_> =
-            cells.take(if scope.is_packed { usize::MAX } else { 1 }).filter_map(anchor).collect();
+            cells.take(if has_tiny_pieces { usize::MAX } else { 1 }).filter_map(anchor).collect();
         let outputs = scope.cells.iter().filter(|cell| ground.relation(cell.id).kind.is_output());
         let mut users = outputs.filter_map(|cell| cell.home);
         let only_user = users.next().filter(|&first| users.all(|site| site == first));
@@ -50,6 +53,7 @@ impl Outline {
             name: (ground.family(last).relation, key.collect()),
             needs: Needs { sites: scope.sites.clone(), clusters: scope.clusters.sites.clone(), is_heavy, only_user },
             is_packed: scope.is_packed,
+            lone_gateways: scope.lone_gateways.iter().copied().collect(),
             anchors: anchors.into_iter().collect(),
         }
     }
@@ -57,6 +61,11 @@ impl Outline {
     /// Scopes are given their trees in this order, and a slice lists its parts in it: the widest first.
     pub fn order(&self) -> impl Ord + '_ {
         (Reverse(self.needs.sites.len()), &self.name)
+    }
+
+    /// Whether the other's tiny pieces ride with this scope, at any gateway that they share.
+    pub fn carries(&self, other: &Outline) -> bool {
+        !self.is_packed && self.needs.sites.len() == 1 && self.needs.sites.keys().eq(other.needs.sites.keys())
     }
 
     pub fn pack(&self) -> Option<Vec<Site>> {

@@ -153,7 +153,7 @@ impl Rounds<'_> {
         let of_district = |district: BTreeSet<usize>| {
             let mut forest = Forest::new(self.passes.site_list, self.passes.fan_in);
             let (mut packs, mut pairs) = (BTreeMap::new(), Vec::new());
-            for (_, PlannedScope { outline, layout, .. }) in scopes.in_areas(&district) {
+            for (key, PlannedScope { outline, layout, .. }) in scopes.in_areas(&district) {
                 let anchor = outline.anchors[0];
                 if forest.grow(&outline.needs) != layout.tree {
                     pairs.push([anchor, anchor]);
@@ -161,6 +161,9 @@ impl Rounds<'_> {
                 if let Some(other) = outline.pack().and_then(|pack| packs.insert(pack, anchor)) {
                     pairs.push([anchor, other]);
                 }
+                let sharing = outline.lone_gateways.iter().flat_map(|&gateway| scopes.with_gateway(gateway));
+                let carriers = sharing.filter(|(other, it)| *other != key && it.outline.carries(outline));
+                pairs.extend(carriers.map(|(_, it)| [anchor, it.outline.anchors[0]]));
             }
             pairs
         };

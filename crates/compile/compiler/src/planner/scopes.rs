@@ -135,6 +135,10 @@ impl Scopes {
         self.find(self.by_anchor.get(id))
     }
 
+    pub fn with_gateway(&self, gateway: NodeId) -> impl Iterator<Item = Found<'_>> {
+        self.find(self.by_gateway.get(gateway))
+    }
+
     pub fn with_hash(&self, hash: u64) -> impl Iterator<Item = Found<'_>> {
         self.find(self.by_hash.get(hash))
     }

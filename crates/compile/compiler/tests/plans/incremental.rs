@@ -174,6 +174,24 @@ fn a_fact_or_one_more_inverter_compiles_one_scope() {
     assert_eq!((series.planner.compiled_scopes(), series.partial), (1, 2));
 }
 
+#[test]
+fn an_exempt_inverter_gives_its_gateway_no_second_scope() {
+    let (program, grid) = (example("curtail"), attached(lakeshore(40), Attachment::Standard));
+    let scopes = |grid: &Grid| {
+        let plan = poletop_compiler::compile(&program, grid, &Options::default()).unwrap();
+        Report::new(&program, &plan, None, LinkModel::STANDARD).unwrap().scopes
+    };
+    let (mut series, inverters) = (Series::new(&program, &grid, FAN_IN), &grid.sheets["inverter"]);
+    for step in [200, 7, 300] {
+        let exempt = String::from_iter(
+            (0..inverters.row_count()).step_by(step).map(|row| format!("{}\n", inverters.cell(row, 0))),
+        );
+        series.try_out(with_sheet(grid.clone(), "exempt", &format!("inverter\n{exempt}")), true, "exempt");
+        assert_eq!(scopes(&series.grid), scopes(&grid));
+    }
+    assert!(series.partial > 0);
+}
+
 /// Each feeder has a switch halfway along it, and a tie from beyond that to the next feeder.
 fn tied(grid: Grid) -> Grid {
     let (buses, lines) = (grid.sheets["bus"].clone(), grid.sheets["line"].clone());
