@@ -3,6 +3,7 @@
 
 use poletop_engine::Allowances;
 use poletop_plan::Band;
+use poletop_plan::overrides::Allowed;
 use poletop_protocol::timing::TICK;
 
 use crate::below::Kind;
@@ -18,12 +19,18 @@ pub struct Wishes {
 }
 
 impl Computation {
-    /// Given the bands that the parent, and each child, has put on what this part sends it. `None` if there is no view, or
-    /// no memory to spare.
+    /// Given the bands that the parent, and each child, has put on what this part sends it, and the bounds on a gateway's outputs.
+    /// `None` if there is no view, or no memory to spare.
     ///
     /// The bands are around the newest frames, which need not be one cut with the parent's answer. That can only
     /// make them a little wrong, and a wrong band costs nothing but time or traffic.
-    pub fn bands(&mut self, parent: &[Band], children: Vec<&[Band]>, node: &mut impl Node) -> Option<Wishes> {
+    pub fn bands(
+        &mut self,
+        parent: &[Band],
+        children: Vec<&[Band]>,
+        overridden: &[Allowed],
+        node: &mut impl Node,
+    ) -> Option<Wishes> {
         let (view, rules) = (self.view.as_ref()?, &self.rules);
         self.circuit.load(|_| view, node);
         if !self.circuit.evaluator.has_room_for_bands() {
@@ -37,8 +44,12 @@ impl Computation {
                 *allowed = &all_busy;
             }
         }
-        let bands =
-            self.circuit.evaluator.bands(&Allowances { parent, children, is_paced: rules.timing.pace() > TICK });
+        let bands = self.circuit.evaluator.bands(&Allowances {
+            parent,
+            children,
+            overridden,
+            is_paced: rules.timing.pace() > TICK,
+        });
         let wish = |(place, heard): (usize, &Option<Received>)| {
             let frame = &heard.as_ref()?.frame;
             if !rules.are_a_gateways() {

@@ -71,7 +71,7 @@ fn a_child_that_has_given_no_bands_makes_nothing_busy() {
     root.set_child(0, 0, Some(&child.rows_up())).unwrap();
     let busy: Vec<Band> = root.rows_down(0).words.iter().map(|&word| Band::busy(word)).collect();
     let mut is_busy = |allowed: &[Band]| {
-        let bands = root.bands(&Allowances { parent: &[], children: vec![allowed], is_paced: false }).of_child(0);
+        let bands = root.bands(&Allowances { children: vec![allowed], ..Allowances::default() }).of_child(0);
         bands.iter().any(|band| band.calm.low == 1_100_000 && band.calm.high == 1_100_000)
     };
     assert!(is_busy(&busy) && !is_busy(&[]));

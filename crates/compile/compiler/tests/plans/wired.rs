@@ -181,8 +181,11 @@ impl Wired {
                 let Node { part, evaluator, .. } = &mut nodes[at];
                 let children = part.children.iter().copied();
                 let allowed = children.clone().map(|child| &on_answers[child][..]).collect();
-                let bands =
-                    evaluator.bands(&Allowances { is_paced: false, parent: &on_reports[at], children: allowed });
+                let bands = evaluator.bands(&Allowances {
+                    parent: &on_reports[at],
+                    children: allowed,
+                    ..Allowances::default()
+                });
                 on_answers[at] = bands.of_parent();
                 children.enumerate().for_each(|(index, child)| on_reports[child] = bands.of_child(index));
                 let inputs = part.inputs.iter().enumerate().filter(|_| is_final);

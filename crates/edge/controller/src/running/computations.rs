@@ -283,7 +283,7 @@ impl Computations {
     pub fn bands(&mut self, parent: &[Band], host: &Host, out: &mut Outside) -> Option<(Edition, Wishes)> {
         let Live { part, computation, .. } = self.each.iter_mut().max_by_key(|it| it.leads)?;
         let below = Vec::from_iter((0..part.circuit.children.len()).map(|place| host.allowed(place)));
-        let mut wishes = computation.bands(parent, below.iter().map(Vec::as_slice).collect(), out)?;
+        let mut wishes = computation.bands(parent, below.iter().map(Vec::as_slice).collect(), &[], out)?;
         for ((wish, seen), heard) in wishes.below.iter_mut().zip(&computation.view()?.frames).zip(host.frames()) {
             wish.take_if(|_| seen.as_ref().map(Received::remote) != heard.map(|heard| heard.remote()));
         }

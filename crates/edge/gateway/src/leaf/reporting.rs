@@ -10,6 +10,7 @@ use super::Leaf;
 use super::plan::Plan;
 use crate::Instant;
 use crate::devices::Devices;
+use crate::outputs::Outputs;
 use crate::outside::Outside;
 
 /// In words. Longer frames would need repair, which a gateway that hears nothing cannot give.
@@ -39,7 +40,7 @@ impl Leaf {
             return self.edge.withdraw(now);
         }
         // The readings are judged by the newest bands, and may then need others.
-        self.share_bands(out);
+        self.share_bands(&devices.outputs, out);
         for running in self.plans.iter_mut().flat_map(|plan| &mut plan.running) {
             running.reader.read_again_after(self.edge.awaited());
         }
@@ -51,7 +52,7 @@ impl Leaf {
         if readable.contains(&true) && (self.said != said || self.plans.iter().zip(&readable).any(is_due)) {
             self.said = said;
             self.read(&readable, devices, out);
-            self.share_bands(out);
+            self.share_bands(&devices.outputs, out);
         }
         if self.edge.send(&mut out.links) {
             (0..self.plans.len()).for_each(|at| self.keep_choice(at, out));
@@ -153,14 +154,14 @@ impl Leaf {
         }
     }
 
-    fn share_bands(&mut self, out: &mut Outside) {
+    fn share_bands(&mut self, outputs: &Outputs, out: &mut Outside) {
         let (allowed, answered) = (self.edge.allowed_to_readings(), self.edge.answer().map(|it| it.frame.edition));
         let leader =
             self.edge.offered().and_then(|it| self.plans.iter().position(|plan| plan.charge.edition() == it.edition));
         for at in 0..self.plans.len() {
             let leads = leader.is_none_or(|leader| self.plans[leader].charge.sends_the_same(&self.plans[at].charge));
             if let Plan { charge, running: Some(running), is_reading: true, .. } = &mut self.plans[at]
-                && let Some(wish) = running.share_bands(if leads { &allowed } else { &[] }, out)
+                && let Some(wish) = running.share_bands(charge, if leads { &allowed } else { &[] }, outputs, out)
                 && answered == Some(charge.edition())
             {
                 self.edge.wish(&wish);

@@ -162,13 +162,22 @@ impl Running {
 
     /// Deals the room that the site has `allowed` the last frame out to the readings. If that was due, gives the bands that the site
     /// is to be told, on the words of its last answer.
-    pub fn share_bands(&mut self, allowed: &[Band], out: &mut Outside) -> Option<Vec<Band>> {
+    pub fn share_bands(
+        &mut self,
+        charge: &Charge,
+        allowed: &[Band],
+        outputs: &Outputs,
+        out: &mut Outside,
+    ) -> Option<Vec<Band>> {
         if self.allowed.as_deref() == Some(allowed) {
             return None;
         }
         self.allowed = Some(allowed.to_vec());
         self.bands.clear();
-        let mut wishes = self.computation.bands(allowed, Vec::new(), out)?;
+        // A lift writes the last computed value at once. Where answers are rare, only its band keeps that close to the readings.
+        let ports = self.obedience.ports.iter().filter(|_| !charge.has_rare_answers());
+        let overridden = Vec::from_iter(ports.map(|port| outputs.port(port.own()).allowed()));
+        let mut wishes = self.computation.bands(allowed, Vec::new(), &overridden, out)?;
         self.bands = wishes.below.pop()??;
         if let Some((distortion, readings)) = out.distortion.zip(self.reader.last()) {
             for (band, &word) in self.bands.iter_mut().zip(&readings.rows.words) {
