@@ -14,6 +14,7 @@ use crate::fuel::Fuel;
 use crate::grounds::{Grounds, ON_NO_SLOW_SAMPLE, Taken};
 use crate::limits::are_within_limits;
 use crate::pass::Pass;
+use crate::witness::{self, Known};
 use crate::{Malformed, frame};
 
 /// The present content of one part's cells. The `set_*` methods only note which steps are stale, and those run when a
@@ -194,6 +195,18 @@ impl Evaluator {
             }
         }
         grounds.taken
+    }
+
+    /// By cell: what is known of it, given that of these cells which come in. It is for the pass up alone, unless it `is_down`.
+    pub fn witnesses(&mut self, given: &[(CellId, Known)], is_down: bool) -> Vec<Known> {
+        self.run_steps(if is_down { self.is_stale.len() } else { self.circuit.up.len() });
+        let (circuit, mut known) = (&self.circuit, vec![Known::exactly(i64::MIN); self.cells.len()]);
+        known[circuit.optional.len()..][..circuit.constants.len()].fill(Known::exactly(i64::MAX));
+        given.iter().for_each(|&(cell, it)| known[cell as usize] = it);
+        let cells = if is_down { &self.cells } else { &self.cells[..self.up_cells] };
+        self.work += cells.len() as u64;
+        witness::follow(circuit, cells, self.up_cells, &mut known);
+        known
     }
 
     /// Every cell, as the circuit numbers them. Those of declared views are listed in [`Circuit::views`].

@@ -19,6 +19,7 @@ mod pass;
 mod search;
 mod soundness;
 mod timed;
+mod witness;
 
 pub use bands::{Allowances, Bands};
 pub use command::is_within;
@@ -30,6 +31,7 @@ pub use limits::is_credible;
 pub use merge::Merger;
 pub use soundness::{is_sound, is_sound_for};
 pub use timed::timed_circuit;
+pub use witness::{Known, Lean};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the rows in a frame do not fit the plan")]

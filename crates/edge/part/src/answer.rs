@@ -167,7 +167,7 @@ impl Computation {
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         dates = views_up().map(|view| view.dates).fold(dates, Dates::and);
         let proofs = self.proofs(own, above);
-        let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, dates.oldest, now)).unwrap_or_default();
+        let pasts = self.circuit.replay.as_mut().map(|it| it.down(views, above, dates, now)).unwrap_or_default();
         let (watched, restarted) = (watched_until(views, above), restarted_at(views, above));
         let left_for =
             views.iter().map(|it| it.left_for()).chain(above.map(|it| it.left_for)).min().unwrap_or_default();
@@ -236,6 +236,8 @@ impl Computation {
 
     /// All that the last pass down says of these cells, but for their contents.
     pub(crate) fn frame_about(&self, cells: impl Iterator<Item = CellId> + Clone, basis: &Basis) -> Frame {
+        let witnessed =
+            basis.pasts.witnesses.as_ref().map(|it| it.of_cells(cells.clone().enumerate(), basis.dates.oldest));
         Frame {
             edition: self.rules.edition,
             partial: self.down.partial.of_cells(cells.clone()),
@@ -247,6 +249,7 @@ impl Computation {
             rewired_after: basis.rewired_after,
             shares_rows: basis.shares_rows,
             shares_far_rows: basis.shares_far_rows,
+            witnessed: witnessed.unwrap_or_default(),
             slow: basis.grounds.of_cells(basis.dates, cells),
             news: basis.news,
             moves: basis.moves,

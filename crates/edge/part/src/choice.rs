@@ -47,7 +47,7 @@ impl Computation {
             _ => (node.next_number(), None),
         };
         let cells = || sent.iter().map(|field| field.cell);
-        let past = self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default();
+        let (past, witnessed) = self.circuit.replay.as_mut().map(|replay| replay.up(view, now)).unwrap_or_default();
         let grounds = self.circuit.grounds(|_| view, None, false);
         let frame = Frame {
             edition: rules.edition,
@@ -71,6 +71,7 @@ impl Computation {
             stirs,
             rows: self.circuit.evaluator.rows_up(),
             past,
+            witnessed,
             ..view.coverage.frame(id, view.dates.oldest)
         };
         self.offered = Some(Choice { name: id, view: view.clone() });

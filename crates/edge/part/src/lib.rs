@@ -26,6 +26,7 @@ mod grounds;
 mod partial;
 mod replay;
 mod view;
+mod witnesses;
 
 use std::sync::Arc;
 

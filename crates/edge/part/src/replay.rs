@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use poletop_engine::{Evaluator, timed_circuit};
 use poletop_plan::{CellId, Child, Command, Field, Lane, Memory, Rows, TimerTest};
-use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, Spell, line_up};
+use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, Spell, Witnessed, line_up};
 use poletop_protocol::timing::{DATING_ERROR, TICK};
-use poletop_protocol::{Frame, Instant};
+use poletop_protocol::{Dates, Frame, Instant};
 use smallvec::SmallVec;
 
 use crate::Rules;
 use crate::devices::set_readings;
 use crate::view::{Said, View};
+use crate::witnesses::Witnesses;
 
 pub struct Replay {
     rules: Arc<Rules>,
@@ -22,7 +23,7 @@ pub struct Replay {
     evaluator: Evaluator,
 }
 
-/// What a pass down makes of the past. Both are empty if no timer depends on the part.
+/// What a pass down makes of the past. It is empty if no timer depends on the part.
 #[derive(Default)]
 pub struct Pasts {
     /// For the answer to each child and gateway.
@@ -31,6 +32,7 @@ pub struct Pasts {
     pub spells: Vec<Option<Spell>>,
     /// By output: a timer's command in the newest moment.
     pub latest: Vec<Option<Command>>,
+    pub witnesses: Option<Witnesses>,
 }
 
 /// One moment of a whole answer's past.
@@ -73,23 +75,40 @@ impl Replay {
     }
 
     /// For the frame of this view.
-    pub fn up(&mut self, view: &View) -> Past {
-        let lanes = timed_lanes(&self.rules.circuit.to_parent);
+    pub fn up(&mut self, view: &View, now: Instant) -> (Past, Box<[Witnessed]>) {
+        let (rules, mut witnessed) = (self.rules.clone(), Vec::new());
+        let lanes = timed_lanes(&rules.circuit.to_parent);
         let of_lane = |lane: usize| {
+            let fields = rules.circuit.to_parent.iter().enumerate();
+            let cells =
+                fields.filter(|(_, it)| it.is_timed && usize::from(it.lane) == lane).map(|(at, it)| (at, it.cell));
+            let mut witnesses =
+                Witnesses::new(&rules, (|_| view, None), cells.clone().map(|it| it.1), (view.dates.as_of, now));
             let moment = |cut: &Cut| {
                 self.load(lane, view, Some(cut));
+                witnesses.step_back(&mut self.evaluator, cut.since);
                 Moment {
                     since: Since::new(cut.since, view.dates.oldest),
                     rows: self.evaluator.timed_rows_up(lane as Lane),
                 }
             };
-            Moments(view.cuts(lane).iter().filter(|_| lanes >> lane & 1 == 1).map(moment).collect())
+            let moments = Moments(view.cuts(lane).iter().filter(|_| lanes >> lane & 1 == 1).map(moment).collect());
+            witnessed.extend(witnesses.of_cells(cells, view.dates.oldest));
+            moments
         };
-        if lanes == 0 { Past::Untimed } else { Past::Choices((0..count(lanes)).map(of_lane).collect()) }
+        let past = if lanes == 0 { Past::Untimed } else { Past::Choices((0..count(lanes)).map(of_lane).collect()) };
+        witnessed.sort_unstable_by_key(|it| it.field);
+        (past, witnessed.into())
     }
 
-    /// For a pass down that has this `oldest`. There is a view for each lane.
-    pub fn down(&mut self, views: &[Arc<View>], parent: Option<&Frame>, oldest: Instant, now: Instant) -> Pasts {
+    /// For a pass down that has these dates. There is a view for each lane.
+    pub fn down(
+        &mut self,
+        views: &[Arc<View>],
+        parent: Option<&Frame>,
+        Dates { oldest, as_of, .. }: Dates,
+        now: Instant,
+    ) -> Pasts {
         let rules = self.rules.clone();
         let mut answers = vec![(Moments::default(), Vec::<Picks>::new()); rules.circuit.children.len()];
         let (mut spells, mut latest) = (vec![None; rules.outputs.len()], vec![None; rules.outputs.len()]);
@@ -97,16 +116,25 @@ impl Replay {
         let mut unbroken = Vec::from_iter((0..rules.outputs.len()).filter(is_timer));
         let is_timed = |child: &Child| child.down.iter().any(|field| field.is_timed);
         let children = Vec::from_iter(rules.circuit.children.iter().enumerate().filter(|(_, child)| is_timed(child)));
+        let sent = children.iter().flat_map(|(_, child)| &child.down).filter(|it| it.is_timed).map(|it| it.cell);
+        let cells = sent.chain(unbroken.iter().map(|&timer| rules.circuit.setpoints[timer]));
+        let mut witnesses = Witnesses::new(&rules, (|lane| &*views[usize::from(lane)], parent), cells, (as_of, now));
         for then in self.moments(views, parent, now) {
             if unbroken.is_empty() && children.is_empty() {
                 break;
             }
             self.load_moment(views, &then);
+            witnesses.step_back(&mut self.evaluator, then.since);
             let since = Since::new(then.since, oldest);
             for &(place, child) in &children {
                 let pick = |lane: usize| then.cuts[lane].map_or(u8::MAX, |cut| cut.picks[place]);
-                answers[place].1.push((0..count(timed_lanes(&child.up))).map(pick).collect());
-                answers[place].0.0.push(Moment { since, rows: self.evaluator.timed_rows_down(place) });
+                let picked: Picks = (0..count(timed_lanes(&child.up))).map(pick).collect();
+                let ((Moments(moments), picks), rows) = (&mut answers[place], self.evaluator.timed_rows_down(place));
+                // Most moments begin with a change that this child is not told of.
+                if moments.pop_if(|later| later.rows == rows && picks.last() == Some(&picked)).is_none() {
+                    picks.push(picked);
+                }
+                moments.push(Moment { since, rows });
             }
             unbroken.retain(|&timer| {
                 let command = self.evaluator.command(timer, &rules.outputs[timer].kind);
@@ -125,7 +153,8 @@ impl Replay {
             true => Past::Answers(moments, picks),
             false => Past::Untimed,
         };
-        Pasts { children: answers.into_iter().zip(&rules.circuit.children).map(to_child).collect(), spells, latest }
+        let children = answers.into_iter().zip(&rules.circuit.children).map(to_child).collect();
+        Pasts { children, spells, latest, witnesses: Some(witnesses) }
     }
 
     /// The step of each of these tests whose timer will start again, by the rule of its gateway, once that hears of the atom's past.

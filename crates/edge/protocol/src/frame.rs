@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use crate::edge::Dated;
 use crate::order::{Proof, Stamps};
-use crate::past::{Past, Since};
+use crate::past::{Past, Since, Witnessed};
 use crate::plans::{Edition, Revisions};
 use crate::{Instant, Places, SlowSamples};
 
@@ -76,6 +76,8 @@ pub struct Frame {
     pub answers: SmallVec<[u64; 1]>,
     pub rows: Rows,
     pub past: Past,
+    /// In the order of their fields.
+    pub witnessed: Box<[Witnessed]>,
 }
 
 /// States that have obeyed answers which lacked whole sites. If those are alive, as they are when a state's area can send but not
@@ -130,6 +132,7 @@ impl Frame {
             answers: SmallVec::new(),
             rows: Rows::default(),
             past: Past::Untimed,
+            witnessed: Box::default(),
         }
     }
 
@@ -151,6 +154,18 @@ impl Frame {
         self.restarted.map(|since| since.time(self.oldest))
     }
 
+    pub fn witnessed_at(&self, field: usize) -> Option<&Witnessed> {
+        self.witnessed.binary_search_by_key(&field, |it| it.field as usize).ok().map(|at| &self.witnessed[at])
+    }
+
+    /// Whether it vouches for some field beyond this time, and the `old` frame does not.
+    pub fn is_first_to_witness(&self, after: Instant, old: &Frame) -> bool {
+        let has =
+            |frame: &Frame, field| frame.witnessed_at(field).is_some_and(|it| it.until.time(frame.oldest) >= after);
+        old.as_of() < after
+            && self.witnessed.iter().any(|it| has(self, it.field as usize) && !has(old, it.field as usize))
+    }
+
     /// In words, with any other item as one.
     pub fn size(&self) -> usize {
         self.rows.words.len()
@@ -163,6 +178,7 @@ impl Frame {
             + self.answers.len()
             + self.proofs.iter().map(|proof| 1 + proof.passed.len()).sum::<usize>()
             + self.past.size()
+            + self.witnessed.len()
             + self.others.iter().map(|it| 1 + it.frame.size()).sum::<usize>()
     }
 

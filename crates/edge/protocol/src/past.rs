@@ -42,6 +42,20 @@ pub struct Spell {
     pub follows_a_dip: bool,
 }
 
+/// A time for which one timed field has had the row that its moments show, whatever the frame's older or lacking readings would say.
+/// It may have had others too. So a timer need not wait for a meter that could not break its atom.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witnessed {
+    /// Its place in the frame.
+    pub field: u32,
+    /// `None` if it joins up with the time of which all is known.
+    pub from: Option<Since>,
+    pub until: Since,
+    /// How the row's true values may differ.
+    pub may_fall: bool,
+    pub may_rise: bool,
+}
+
 /// A place in each of several lists of moments. Nothing is known of one that is beyond the end of its list.
 pub type Picks = SmallVec<[u8; 8]>;
 

@@ -20,6 +20,7 @@ mod times;
 mod together;
 mod trees;
 mod wired;
+mod witnesses;
 
 use std::path::{Path, PathBuf};
 

@@ -7,11 +7,11 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use poletop_compiler::Plan;
-use poletop_engine::{Allowances, Evaluator};
+use poletop_engine::{Allowances, Evaluator, Known};
 use poletop_language::Readings;
 use poletop_plan::{
-    Band, Cell, Circuit, Command, Input, Lane, Memory, Output, OutputKind, Part, PlanName, Rows, SharesName, SiteId,
-    View,
+    Band, Cell, Circuit, Command, Field, Input, Lane, Memory, Output, OutputKind, Part, PlanName, Rows, SharesName,
+    SiteId, View,
 };
 
 pub struct Wired {
@@ -190,6 +190,35 @@ impl Wired {
                 children.enumerate().for_each(|(index, child)| on_reports[child] = bands.of_child(index));
                 let inputs = part.inputs.iter().enumerate().filter(|_| is_final);
                 found.extend(inputs.map(|(index, input)| (input.clone(), bands.of_reading(index).collect())));
+            }
+        }
+        found
+    }
+
+    /// Each cell that was computed in the last round, with what is known of it if each reading is exact until the time that is given for it.
+    pub fn witnessed(&mut self, until: impl Fn(&Input) -> i64) -> Vec<(Cell, Known)> {
+        let mut found = Vec::new();
+        for nodes in &mut self.scopes {
+            let mut given = Vec::from_iter(nodes.iter().map(|node| {
+                Vec::from_iter((0..).zip(node.part.inputs.iter()).map(|(cell, it)| (cell, Known::exactly(until(it)))))
+            }));
+            let count = nodes.len();
+            for (at, is_down) in (0..count).rev().map(|at| (at, false)).chain((0..count).map(|at| (at, true))) {
+                let (part, known) = (nodes[at].part.clone(), nodes[at].evaluator.witnesses(&given[at], is_down));
+                let carried = |from: &[Field], to: &[Field]| {
+                    Vec::from_iter(from.iter().zip(to).map(|(from, to)| (to.cell, known[from.cell as usize])))
+                };
+                for (other, Node { part: its, .. }) in nodes.iter().enumerate() {
+                    if let Some(place) = its.children.iter().position(|&child| child == at && !is_down) {
+                        given[other].extend(carried(&part.circuit.to_parent, &its.circuit.children[place].up));
+                    } else if let Some(place) = part.children.iter().position(|&child| child == other && is_down) {
+                        given[other].extend(carried(&part.circuit.children[place].down, &its.circuit.from_parent));
+                    }
+                }
+                // A column that nobody reads crosses an edge as 0 only while its cell has one row.
+                let is_own = |&(cell, _): &(u32, _)| is_down && given[at].iter().all(|it| it.0 != cell);
+                let cells = (0..).zip(nodes[at].evaluator.cells().iter().cloned().zip(known));
+                found.extend(cells.filter(is_own).map(|(_, it)| it));
             }
         }
         found

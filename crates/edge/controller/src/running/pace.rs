@@ -100,6 +100,13 @@ impl Running {
         (next, has_news_from_above || next.has_news_since(&self.down))
     }
 
+    /// While some of the readings that a timer awaits are overdue, those that have come may be enough for it.
+    fn due_for_witnesses(&self, last: &Pass, awaited: Instant) -> Instant {
+        let is_timed = || self.part.circuit.children.iter().flat_map(|it| &it.up).any(|field| field.is_timed);
+        let is_waiting = last.as_of < awaited && last.at < awaited + PATIENCE / 2 && is_timed();
+        if is_waiting { awaited.max(last.at) + TICK } else { Instant::NEVER }
+    }
+
     fn due(&self, gist: Gist, out: &Outside) -> Due {
         let (now, is_in_use, orphaned_from) = (out.now, self.is_in_use(out.now), self.orphaned_from(out));
         let (up, (down, has_news)) = (Pass::of(gist, gist.above, now), self.next_down(gist, now >= orphaned_from, now));
@@ -121,6 +128,7 @@ impl Running {
             self.host.awaited(),
             self.host.next_note(),
         );
+        let for_children = for_children.min(self.due_for_witnesses(&self.down, self.host.awaited()));
         // The wave's one answer is to have all its moves.
         let has_moves = rhythm.step().is_some() && down.stir != self.down.stir;
         let for_children = if has_moves { for_children.min(self.host.next_note()) } else { for_children };
@@ -138,6 +146,7 @@ impl Running {
             Some(parent) => {
                 let up = if self.host.is_standing_by(now) { Pass { stir: self.up.stir, ..up } } else { up };
                 up.due_after(&self.up, &parent.schedule(&out.links), parent.awaited(), parent.next_timer(&out.links))
+                    .min(self.due_for_witnesses(&self.up, parent.awaited()))
             }
         };
         let down = down.min(self.computation.as_ref().map_or(Instant::NEVER, |it| it.kept_back_until()));

@@ -25,6 +25,8 @@ pub struct Evidence<'a> {
     pub timing: Timing,
     /// For a timer: since when its atom has held, as far back as the answer could see.
     pub held_since: Option<Instant>,
+    /// And until when. That is later than `as_of` if the youngest readings prove it by themselves.
+    pub held_until: Instant,
     /// Whether it was seen to be false just before.
     pub follows_a_dip: bool,
     /// When the answer's plan came. Other rules or facts applied before then.

@@ -135,6 +135,12 @@ impl States {
         }
     }
 
+    /// Whether this output is a timer that has ended, and has seen no dip since.
+    pub fn had_ended(&self, Output { device, name, .. }: &Output) -> bool {
+        let state = self.states.find(device, |state| state.name == *name);
+        state.is_some_and(|state| state.has_ended() || state.timer.blind == Some(Blind::HadEnded))
+    }
+
     /// If this input is a timer that shows its end: until when its atom has been seen to hold, by a plan that came no
     /// earlier than `planned`.
     pub fn ended_as_of(&self, input: &Input, as_of: Revision, planned: Instant) -> Option<Instant> {
@@ -215,7 +221,7 @@ impl State {
     /// A timer starts again from the first moment that the answer shows, unless earlier answers have covered that. They
     /// have not covered what a gateway that they lacked now tells, nor what a new plan makes of the past.
     pub(super) fn lengthen_spell(&mut self, evidence: Evidence, now: Instant) {
-        let Evidence { as_of, held_since: Some(since), follows_a_dip, planned, restarted, missing, .. } = evidence
+        let Evidence { held_until, held_since: Some(since), follows_a_dip, planned, restarted, missing, .. } = evidence
         else {
             return;
         };
@@ -252,15 +258,16 @@ impl State {
         }
         (self.timer.missing, self.timer.planned) = (missing, planned);
         let dating_error = evidence.begun_by(since, now) - start.max(self.jumped);
-        if start > self.jumped || self.timer.held_until.is_none() {
+        // Each answer dates the same start a little differently, and a later answer is no reason to doubt it more.
+        if start > self.jumped + self.timer.dating_error.min(DATING_ERROR) || self.timer.held_until.is_none() {
             self.timer.dating_error = dating_error;
-        } else if missing == 0 && self.timer.held_until <= Some(as_of) {
+        } else if missing == 0 && self.timer.held_until <= Some(held_until) {
             self.timer.dating_error = self.timer.dating_error.min(dating_error);
         }
         if start > self.jumped && !has_seen_a_dip && !self.timer.is_afresh {
             self.lose_sight();
         }
-        (self.jumped, self.timer.held_until) = (self.jumped.max(start), self.timer.held_until.max(Some(as_of)));
+        (self.jumped, self.timer.held_until) = (self.jumped.max(start), self.timer.held_until.max(Some(held_until)));
     }
 
     /// A timer has heard of a dip. A spell that lacked a gateway is not kept, since that one may tell of an earlier dip.

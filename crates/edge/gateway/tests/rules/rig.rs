@@ -397,6 +397,7 @@ impl Rig {
             stirs: Default::default(),
             answers: [0].into(),
             rows: relay::rows(&commands),
+            witnessed: Box::default(),
             past: relay::past(&commands, since, held.is_some_and(|held| held < REMEMBERED)),
         };
         let channel = Channel { tree: TreeName(plan), child: 1 };

@@ -175,6 +175,7 @@ fn write_frame(Dated { age_ms, frame }: &Dated, bytes: &mut Bytes) {
     writer.option(Some(&frame.wanted).filter(|wanted| wanted[..] != usually_wanted(frame.edition)[..]));
     writer.field(&frame.others);
     writer.flag(frame.shares_far_rows);
+    writer.field(&frame.witnessed);
     writer.finish(bytes);
     frame.rows.write(bytes);
 }
@@ -215,6 +216,7 @@ fn read_frame(bytes: &[u8], room: usize) -> Option<Dated> {
     frame.wanted = reader.option()?.unwrap_or_else(|| usually_wanted(frame.edition));
     let others: Vec<Vec<u8>> = reader.field()?;
     frame.shares_far_rows = reader.flag();
+    frame.witnessed = reader.field()?;
     (others.len() <= room && frame.wanted.len() <= MOST_PLANS).then_some(())?;
     frame.others = others.iter().map(|bytes| read_frame(bytes, 0)).collect::<Option<_>>()?;
     frame.rows = Rows::read(reader.bytes)?;
@@ -341,7 +343,7 @@ mod tests {
     use crate::edge::{Bands, Kind, Rhythm};
     use crate::message::encode;
     use crate::order::{Digest, LogicalClock, Waypoint};
-    use crate::past::{Past, Since};
+    use crate::past::{Past, Since, Witnessed};
     use crate::timing::TICK;
 
     /// With a sum and a maximum, an hour after its gateway started.
@@ -404,6 +406,13 @@ mod tests {
             answers: smallvec![11],
             rows: note.frame.as_ref().unwrap().frame.rows.clone(),
             past: Past::Choices(Vec::new()),
+            witnessed: Box::new([Witnessed {
+                field: 5,
+                from: since(8_000),
+                until: Since::new(Instant(9_000), Instant(0)),
+                may_fall: true,
+                may_rise: false,
+            }]),
         };
         let bands = Some(Bands::new(&frame.rows, &[Band::of_setpoint(23_456_789)]));
         Note {

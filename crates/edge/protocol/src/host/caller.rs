@@ -403,7 +403,9 @@ impl Caller {
             }
             Timer::Awaited => {
                 let after = self.awaiting.theirs();
-                let has_come = Awaiting::is_served_by(after, self.sent.as_ref()?.as_of(), answer?.as_of());
+                let (sent, answer) = (self.sent.as_ref()?, answer?);
+                let has_come = Awaiting::is_served_by(after, sent.as_of(), answer.as_of())
+                    || answer.is_first_to_witness(after, sent);
                 (has_come.then_some(self.sent_at + TICK / 4)?, listens_until)
             }
             Timer::Reminder => {

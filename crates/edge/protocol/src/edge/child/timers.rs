@@ -101,6 +101,7 @@ impl Child {
                 let is_busy =
                     self.role == Role::Aggregator && self.sent_at() == self.moved && self.due - self.moved <= SOONEST;
                 let has_come = has_come && (!is_busy || self.awaited() <= frame.as_of());
+                let has_come = has_come || frame.is_first_to_witness(self.awaited(), self.sent.as_ref()?);
                 let can_ride = self.role == Role::Aggregator && self.awaiting.can_ride(self.sent.as_ref()?.as_of());
                 (has_come || self.awaiting.is_untold() && !can_ride).then_some(affordable)
             }
