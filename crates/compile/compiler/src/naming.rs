@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_plan::{CellId, Circuit, Field, Part, SharesName, SiteId, Step, Template, TreeName};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::ground::Ground;
 use crate::slices::hash;
@@ -95,11 +95,14 @@ pub fn of_tree(parts: &[Part], root: SiteId) -> TreeName {
 }
 
 /// Whether no frame of the scope is good under another plan, whatever its circuits. A gateway that lacks a plan has not heard what
-/// that does to its timers, and may lack the schedules that were saved before it.
+/// that does to its timers, and may lack the schedules that were saved before it. Neither matters if nothing of them crosses an edge.
 pub fn is_tied_to_its_plan(parts: &[Arc<Part>]) -> bool {
-    let sends_rows = |part: &Part| part.inputs().any(|input| input.is_scheduled && input.lane <= part.depth);
     parts.iter().any(|part| {
-        sends_rows(part) || part.inputs().any(|it| it.is_timed) || part.outputs().any(|it| it.atom().is_some())
+        let timers =
+            FxHashSet::from_iter(part.outputs().filter(|it| it.atom().is_some()).map(|it| (&it.device, &it.name)));
+        let mut sent = part.inputs().filter(|input| input.lane <= part.depth);
+        sent.any(|input| input.is_scheduled || timers.contains(&(&input.device, &input.name)))
+            || part.circuit.children.iter().flat_map(|it| it.up.iter().chain(&it.down)).any(|field| field.is_timed)
     })
 }
 
