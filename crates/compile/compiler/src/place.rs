@@ -29,6 +29,8 @@ use crate::tree::{Position, Tree};
 /// What it is worth, in bytes for each edge, to compute a view going up, where a change in its rows is noticed at once.
 /// It is worth as much to leave a stratum beside the sites that need it, and not gather it.
 const PROMPTNESS_BYTES: f64 = 10.0;
+/// What it is worth to keep a timer's row at its gateway. Otherwise its end waits for a round trip, and no frame is good under another plan.
+const TIMER_BYTES: f64 = 10.0 * PROMPTNESS_BYTES;
 /// The weight of all nodes' costs together, beside that of the busiest. It decides what does not touch the busiest.
 const WEIGHT_OF_ALL: f64 = 0.01;
 /// Of all the trials of one search together. Each arranges every stratum, so thousands of them would take many minutes.
@@ -137,6 +139,8 @@ pub struct Placer<'a> {
     nodes: &'a Nodes,
     /// By derivation: whether it needs the past of what it reads, to move a timer or to test one.
     is_timed: Vec<bool>,
+    /// By cell: whether it could depend on a timer's row.
+    shows_a_timer: Vec<bool>,
     /// By cell: each derivation that reads it, and which columns.
     readers: Lists<(u32, u64)>,
     /// Where each cell and derivation would be if all went up.
@@ -165,6 +169,7 @@ impl<'a> Placer<'a> {
             components: scope.components(),
             nodes,
             is_timed: timed_derivations(ground, scope),
+            shows_a_timer: Vec::from_iter(scope.cells.iter().map(|cell| ground.relation(cell.id).is_timer())),
             readers: Lists::grouped(scope.cells.len(), reads),
             lowest: Placement { cells: vec![(0, Pass::Up); scope.constants.len()], derivations: Vec::new() },
         };
@@ -250,6 +255,9 @@ impl<'a> Placer<'a> {
             self.common(reads.map(|read| self.lowest.cells[read].0))
         };
         let each: smallvec::SmallVec<[Option<Position>; 8]> = derivations.iter().map(lowest).collect();
+        if derivations.iter().flat_map(Derivation::reads).any(|read| self.shows_a_timer[read as usize]) {
+            self.shows_a_timer[cells.clone()].fill(true);
+        }
         let node = self.common(each.iter().flatten().copied()).or(self.nodes.homes[cells.start]);
         let node = node.expect("a cell that is not constant is a reading, or depends on one");
         let in_cycle = self.scope.cells[cells.start].cycle > 0;
@@ -311,6 +319,9 @@ impl<'a> Placer<'a> {
             }
             let parent = self.tree.parents[crossing.node];
             let each_end = crossing.copies() * burden(STATUS_BYTES + crossing.value_bytes(), crossing.operations());
+            let leaves_home = crossing.way != Way::Down && self.nodes.is_gateway(crossing.node);
+            let each_end = each_end
+                + if leaves_home && self.shows_a_timer[crossing.cell] { burden(TIMER_BYTES, 0.0) } else { 0.0 };
             burdens[crossing.node] += each_end;
             burdens[parent] += each_end;
             if crossing.way == Way::Share {
