@@ -269,6 +269,12 @@ impl Caller {
             && now < self.listens_until(rhythm)
     }
 
+    /// Whether it is a gateway that has time to ask for any answer that it loses, and counts on another host. A slow meter's frame has no time
+    /// for a second try, and so goes to two. But its scope's answers get fresher all the time, and one host's renewals are enough.
+    fn has_only_sent_a_copy(&self) -> bool {
+        self.is_gateway && !self.is_first && !self.is_out_of_touch && self.schedule.reach() == 1
+    }
+
     /// Until when it is listening for this host's answers.
     pub fn listens_until(&self, rhythm: &Rhythm) -> Instant {
         self.chosen_until.max(self.asked.1 + rhythm.linger + TICK)
@@ -390,6 +396,7 @@ impl Caller {
                 (answer.and(service.held).and(self.telling.repeat_at(self.sent_at, &self.schedule))?, Instant::NEVER)
             }
             Timer::Renewal if self.is_back_with_a_twin(service.better_twin_heard, service.rhythm, now) => return None,
+            Timer::Renewal if self.has_only_sent_a_copy() && now - service.better_twin_heard < RETRY => return None,
             Timer::Renewal => {
                 let sent = self.sent.as_ref()?;
                 // An echo before the end of a wave would have only some of its moves, and another would have to follow.
