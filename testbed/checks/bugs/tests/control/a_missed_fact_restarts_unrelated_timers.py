@@ -30,9 +30,9 @@ def story(poletop):
     sleep(7)
     if not WITHOUT:
         cluster.isolate(["bus/b2"])
-    cluster.must("put off inverter=i5")
+    cluster.must("put off inverter=i5 --no-wait")
     sleep(1.1)
-    cluster.must("delete off inverter=i5")
+    cluster.must("delete off inverter=i5 --no-wait")
     sleep(0.3)
     heal()
     sleep(16)
