@@ -10,7 +10,7 @@
 
 **Cost.** About four bytes in each frame that has a slow sample. A timer can now end on a slow meter's last report, where it used to wait for the next to confirm it.
 
-**Still open, in part.** Over the 20 meters a timer used to end 1.0 to 1.2 s late. It now ends 0.3 to 1.1 s late, with a median of 0.6 s in 25 sags, against 0.3 to 0.55 s with quick meters. Its story passed in the draw in which it was first tried, and shows in two draws of five.
-No packet is lost in those. The latest sags are as late for a timer of 6 s as for one of 5 s, so it is likely the start that is dated late. That was not traced.
+**A second cause.** Over the 20 meters a timer still ended 0.3 to 1.1 s late. A start is doubted by the age of the first answer that shows it, about 250 ms there. But each answer dates that start a few milliseconds differently, and one that dated it later was taken for a new start, and doubted by all the time since.
+With slow meters that went on for a second. A start that moves within its own error now keeps that error. In 30 sags the cut is 0.26 to 0.43 s late, as with quick meters, and this costs nothing. We had expected to need [witnesses](../witnesses.md) for it.
 
-**Tests.** `a_timer_counts_through_slow_samples_and_makes_none_go_missing`, and the story `a_timer_never_ends_beside_a_slow_meter`. The open one is `a_timer_waits_for_every_slow_meter_of_its_scope`.
+**Tests.** `a_timer_counts_through_slow_samples_and_makes_none_go_missing`, and the stories `a_timer_never_ends_beside_a_slow_meter` and `a_timer_waits_for_every_slow_meter_of_its_scope`.
