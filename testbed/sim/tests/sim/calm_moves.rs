@@ -1,8 +1,9 @@
 //! A value that crosses no threshold is told by one host alone. It must still land in time if that host is dead, or a packet is lost.
 
 use poletop_language::Attachment;
-use poletop_scenario::{Fault, Happening, PlantEvent};
+use poletop_scenario::{Fault, Happening, Override, PlantEvent};
 
+use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, SILENCE, Stage, named, seconds};
 
 const PROGRAM: &str = "
@@ -49,4 +50,24 @@ fn a_move_lands_in_time_just_after_the_host_of_a_flat_tree_has_failed() {
 #[test]
 fn a_move_lands_in_time_just_after_any_host_of_a_deep_tree_has_failed() {
     assert_moves_land_within(1.0, Attachment::Local);
+}
+
+/// The voltage rises unannounced during the stop, and again just after the lift.
+#[test]
+fn a_lift_after_a_quiet_stop_gives_present_values_and_moves_land_at_once_again() {
+    for lease in ["", "lease 60 s."] {
+        let mut stage = Stage::village("probe", 12.0).attached(Attachment::Standard).with_no_loss();
+        stage.0.program.text = [lease, PROGRAM].concat();
+        for (at, centre_pu) in [(5.0, 1.2), (6.6, 1.3)] {
+            let (buses, period) = (vec!["f1b5".into()], seconds(1.0));
+            let swell = PlantEvent::Oscillate { buses, centre_pu, amplitude_pu: 0.0, period, lasting: None };
+            stage.0.add(seconds(at), Happening::Plant(swell));
+        }
+        for stage in stage.impose(1.0, Override::stop()).lift(6.0, "stop").draws(3) {
+            let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
+            let writes = outcome.writes("limit", "f1i0").map(|it| (outcome.seconds(it.at), it.value.to_f64()));
+            let writes = Vec::from_iter(writes.filter(|it| it.0 > 3.0));
+            assert!(matches!(writes[..], [(6.0..6.6, 120.0), (6.6..7.0, 130.0)]), "{lease} {writes:?}");
+        }
+    }
 }
