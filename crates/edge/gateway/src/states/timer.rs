@@ -231,14 +231,12 @@ impl State {
             since <= self.timer.atom_narrowed || !follows_a_dip && since <= self.timer.atom_seen + DATING_ERROR;
         let since = if self.has_ended() && is_from_before { since.min(self.jumped) } else { since };
         self.mend_spell(evidence.begun_by(since, now).max(since + DATING_ERROR), evidence);
-        // A new plan may date the dip that the spell began with a little later, which is no reason to take an end back.
-        let is_another_dip = !self.has_ended() || since > self.jumped + DATING_ERROR;
         if missing > self.timer.missing {
             self.timer.lost_a_gateway = now;
         }
         // A new plan has not heard what a gateway read before it died or restarted, so its dips from then are no news.
         let unheard = restarted.max(Some(self.timer.lost_a_gateway).filter(|_| missing > 0));
-        let is_found_anew = planned > self.timer.planned && is_another_dip && Some(since) > unheard;
+        let is_found_anew = planned > self.timer.planned && Some(since) > unheard;
         // A gateway that is back from a restart has nothing to tell of the time before, so that takes no end back.
         let has_returned = missing < self.timer.missing && (!self.has_ended() || Some(since) > restarted);
         let is_told_late = follows_a_dip && (has_returned || is_found_anew);
@@ -249,6 +247,8 @@ impl State {
             Some(until) if since + DATING_ERROR > until || is_told_late => since,
             Some(_) => self.jumped,
         };
+        // Another answer may date the dip that the spell began with a little later, which is no reason to take an end back.
+        let start = if self.has_ended() && start <= self.jumped + DATING_ERROR { self.jumped } else { start };
         // A gateway that has restarted shows its readings as missing until then. And before its plan came, another atom counted.
         let is_of_another_atom = since <= planned && planned - self.timer.atom_narrowed <= UNWATCHED;
         let has_seen_a_dip = follows_a_dip && restarted.is_none() && !is_of_another_atom;

@@ -561,6 +561,20 @@ fn a_timer_allows_for_its_spell_having_been_dated_too_early() {
     assert_eq!(x(&rig), 3.0);
 }
 
+#[test]
+fn a_returning_gateway_that_dates_the_same_dip_a_little_later_takes_no_end_back() {
+    let mut rig = Rig::new(declaring_as(DEFAULT_TIMER, 1, "s", "y", 3.0));
+    command(&mut rig, 0, Answer { missing: 1, ..[Command::Next(numbers(&[2.0, 0.0]))].into() });
+    let since = rig.now + ms(100);
+    while x(&rig) == 2.0 && rig.now - since < ms(1_500) {
+        let held = Some(rig.now + ms(100) - since);
+        command(&mut rig, 0, Answer { held, missing: 1, ..rate(1.0).into() });
+    }
+    assert_eq!(x(&rig), 3.0);
+    hold(&mut rig, since + ms(250), 1);
+    assert_eq!(x(&rig), 3.0);
+}
+
 /// A link that has just become quick makes readings seem far older than its round trip would say.
 #[test]
 fn a_timer_allows_for_as_much_dating_error_as_its_answers_are_old() {
