@@ -57,12 +57,12 @@ fn a_witness_vouches_for_no_time_before_its_own() {
     // The first rule has f1b9 send every sample, so that it is not given up.
     let rules = "limit(I, V * 3) if inverter(I, B), bus(B, F, _), peak(F, V). limit(I, 0) if hot(I) for 4 s.";
     for lease in ["", "lease 60 s."] {
-        let mut stage = tolerant(lease, rules, 14.0);
+        let mut stage = tolerant(lease, rules, 14.0).attached(Attachment::Standard).with_no_loss();
         let (buses, period, lasting) = (vec!["f1b9".into()], seconds(1.0), Some(seconds(3.5)));
         let first = PlantEvent::Oscillate { buses, centre_pu: 1.25, amplitude_pu: 0.03, period, lasting };
         stage.0.add(seconds(4.0), Happening::Plant(first));
         swell(&mut stage, 7.8, 99.0);
-        let cuts = cuts_in(with_fault_at("f1b9", stage, 7.5, CUT, 0.7));
-        assert!(matches!(cuts[..], [11.7..12.7]), "{lease} {cuts:?}");
+        let cuts = cuts_in(with_fault_at("f1b9", stage, 7.55, CUT, 0.8));
+        assert!(matches!(cuts[..], [11.8..12.8]), "{lease} {cuts:?}");
     }
 }
