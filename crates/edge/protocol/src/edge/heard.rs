@@ -110,7 +110,11 @@ impl Heard {
         let is_much_younger = frame.oldest - held.oldest >= if is_pressed { TICK / 2 } else { TICK * 3 / 2 };
         // In a calm scope nobody else would send it before the next beat.
         let has_a_move = favour == Favour::AtWork && frame.moves_beside(held).is_gt();
-        new.came - self.came < SOONEST && !is_much_younger && !has_a_move && !new.has_more_than(self)
+        new.came - self.came < SOONEST
+            && !is_much_younger
+            && !has_a_move
+            && !new.ends_the_doubt_of(self)
+            && !new.has_more_than(self)
     }
 
     /// The time for [`Heard::yields_to`]. Under a long lease a frame is late sooner, if it is much older both than the other and than what is `awaited`.
@@ -122,6 +126,12 @@ impl Heard {
     /// Whether it has more news, or more gateways.
     pub(super) fn has_more_than(&self, held: &Heard) -> bool {
         self.frame.news_beside(&held.frame).is_gt() || self.frame.fullness_beside(&held.frame).is_gt()
+    }
+
+    /// Whether it is a better host's, and takes for dead all that the other cannot yet. A standby begins its calls late, and outputs can
+    /// do little with its answers meanwhile.
+    pub(super) fn ends_the_doubt_of(&self, held: &Heard) -> bool {
+        held.frame.lacks_the_living && !self.frame.lacks_the_living && self.rank < held.rank
     }
 
     /// Whether it has other values, and nothing that is more pressing.

@@ -48,6 +48,7 @@ impl<T: AsRef<Heard>> Unproved<T> {
                 false => last,
             };
             let reasons = [
+                (new.ends_the_doubt_of(held) && new.frame.rows == held.frame.rows).then_some(since),
                 (self.is_unserved || new.has_more_than(held)).then_some(proved),
                 new.frame.moves_beside(&held.frame).is_gt().then_some(proved.max(held.came + 2 * SOONEST)),
                 (new.frame.oldest - held.frame.oldest >= TICK / 2).then_some(held.frame.oldest + oldest),
