@@ -6,6 +6,8 @@
 
 **Cause,** by reading. Each repeated record sets `backlog_ends` (`crates/control/mqtt/src/meters.rs`), and a new record no longer clears it, even in the same message.
 
-**Fix.** Open.
+**Fix.** Old records that come in one message with a new one end a backlog, and begin none.
+
+**Left.** A meter that repeats them in messages of their own looks like one with a backlog.
 
 **Test.** The story `a_meter_that_repeats_its_last_records_has_its_will_ignored`, in `testbed/checks/bugs`.

@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `is_missed` (`crates/control/utility/src/telemetry.rs`) now misses any silent meter beside a posted one, but `forget_deleted_twins` and `follow_renamings` still give up only twins.
 
-**Fix.** Open.
+**Fix.** A reading also says how many points have its unit, and those beyond that number that were posted longest ago are forgotten, as twins already were.
 
 **Test.** The story `a_replaced_inverter_with_other_phases_has_no_power_for_good`, in `testbed/checks/bugs`.

@@ -237,6 +237,11 @@ impl Meters {
                 outcomes.extend(found.transpose().map(|found| found.map_or_else(|refusal| (None, Err(refusal)), take)));
             }
         }
+        // Old records that come with a new one are repeats, and no backlog.
+        let renewed = BTreeSet::from_iter(outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok().copied()));
+        let repeated =
+            outcomes.iter().filter_map(|(id, outcome)| id.filter(|_| matches!(outcome, Err(Refusal::Repeated))));
+        repeated.filter(|id| renewed.contains(id)).for_each(|id| self.sensors[id.0].backlog_ends = Duration::ZERO);
         let heed = |(id, outcome): (Option<SensorId>, Result<_, _>)| match id {
             Some(id)
                 if matches!(outcome, Err(Refusal::Repeated)) && now.since_boot < self.sensors[id.0].backlog_ends =>

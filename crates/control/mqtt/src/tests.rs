@@ -318,6 +318,15 @@ fn a_bad_record_in_a_backlog_withdraws_nothing_even_after_a_live_reading_but_a_l
 }
 
 #[test]
+fn a_will_counts_at_once_after_a_message_that_repeats_old_records_beside_a_new_one() {
+    let mut bench = load(&[&format!("{VOLTAGE}valid.q = 'good'")]).unwrap();
+    let record = |age, quality| json!({"ts": NOON - age, "v": 210, "q": quality});
+    bench.read("m/A1", json!([record(3, "good"), record(2, "good")]));
+    bench.refusals("m/A1", json!([record(3, "good"), record(2, "good"), record(1, "good")]));
+    assert_eq!(bench.read("m/A1", record(60, "bad"))[0][2], json!({"pu": null}));
+}
+
+#[test]
 fn a_quality_may_be_left_out_only_if_it_is_zero_and_any_other_is_asked_for_by_name() {
     let message = json!({"ts": NOON, "v": 210});
     let mut bench = load(&[&format!("{VOLTAGE}valid.StatusCode = 0\nvalid.fault = false")]).unwrap();

@@ -239,6 +239,8 @@ pub struct Reading {
     #[serde(skip)]
     pub point: u128,
     pub declared_points: usize,
+    /// The same, whatever their phase or direction.
+    pub points_with_its_unit: usize,
     /// It changes whenever a point is declared in its place, or deleted there.
     #[serde(skip)]
     pub declarations: u64,

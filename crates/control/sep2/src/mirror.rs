@@ -85,6 +85,7 @@ impl Point {
                     declared_phases: 0,
                     point: self.mrid.value,
                     declared_points: 0,
+                    points_with_its_unit: 0,
                     declarations: 0,
                 });
             }
@@ -107,6 +108,8 @@ pub(crate) fn note_declarations(points: &[(Point, Vec<Meter>)], reading: &mut Re
     let sort = |it: ReadingKind| (it.unit, it.single_phase(), it.flow == 19, it.qualifier == 9);
     let in_its_place = points.iter().filter(|(point, _)| Place::of(point.role_flags.value as u16) == Place::of(role));
     reading.declarations = in_its_place.clone().fold(0, |all, (point, _)| all ^ digest(&point.mrid.value));
+    let has_its_unit = |(_, meters): &&(Point, Vec<Meter>)| meters.iter().any(|it| it.kind.unit == own.unit);
+    reading.points_with_its_unit = in_its_place.clone().filter(has_its_unit).count();
     reading.declared_points =
         in_its_place.filter(|(_, meters)| meters.iter().any(|it| sort(it.kind) == sort(own))).count();
 }

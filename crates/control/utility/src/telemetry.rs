@@ -156,7 +156,12 @@ impl Telemetry {
                 Some(_) => {}
                 None => self.measured.push(new),
             }
-            self.forget_deleted_twins(meter, declared_points);
+            self.measured
+                .iter_mut()
+                .filter(|it| it.meter.is_like(meter))
+                .for_each(|it| it.declared_points = declared_points);
+            self.forget_deleted_points(meter, declared_points, Meter::is_like);
+            self.forget_deleted_points(meter, reading.points_with_its_unit, Meter::is_beside);
         }
         self.add_up_flows(row, moment);
         let [volts, hertz] = [VOLTS, HERTZ].map(|unit| self.current(|meter| meter.unit == unit, row));
@@ -182,16 +187,15 @@ impl Telemetry {
     }
 
     /// Those that were posted longest ago are taken to be the ones that are declared no more.
-    fn forget_deleted_twins(&mut self, meter: Meter, declared: usize) {
-        self.measured.iter_mut().filter(|it| it.meter.is_like(meter)).for_each(|it| it.declared_points = declared);
-        let gone = Vec::from_iter(self.points_with_twins_of(meter).skip(declared.saturating_sub(1)));
-        self.measured.retain(|it| !(it.meter.is_like(meter) && gone.contains(&it.meter.point)));
+    fn forget_deleted_points(&mut self, meter: Meter, declared: usize, is_kin: fn(Meter, Meter) -> bool) {
+        let gone = Vec::from_iter(self.other_points(meter, is_kin).skip(declared.saturating_sub(1)));
+        self.measured.retain(|it| !(is_kin(it.meter, meter) && gone.contains(&it.meter.point)));
     }
 
-    /// The last to be posted comes first.
-    fn points_with_twins_of(&self, meter: Meter) -> impl Iterator<Item = u128> {
-        let twins = self.measured.iter().filter(|it| it.meter.is_twin_of(meter));
-        twins.sorted_by_key(|it| it.end).rev().map(|it| it.meter.point).unique()
+    /// Those that have kin of this meter. The last to be posted comes first.
+    fn other_points(&self, meter: Meter, is_kin: fn(Meter, Meter) -> bool) -> impl Iterator<Item = u128> {
+        let kin = self.measured.iter().filter(|it| it.meter.point != meter.point && is_kin(it.meter, meter));
+        kin.sorted_by_key(|it| it.end).rev().map(|it| it.meter.point).unique()
     }
 
     fn add_up_flows(&mut self, row: &Sep2Row, moment: Moment) {
@@ -291,7 +295,7 @@ impl Telemetry {
 
     /// Whether one has been declared, and never posted.
     fn lacks_a_twin(&self, of: &Measured) -> bool {
-        of.meter.adds_up() && 1 + self.points_with_twins_of(of.meter).count() < of.declared_points
+        of.meter.adds_up() && 1 + self.other_points(of.meter, Meter::is_like).count() < of.declared_points
     }
 
     /// A repeat, or an older one, changes nothing. But a meter that joins in with a higher voltage counts at once, though its period began earlier.

@@ -132,6 +132,7 @@ fn readings_are_reported_with_their_kind_scale_and_time() {
         has_no_period: false,
         point: 1,
         declared_points: 1,
+        points_with_its_unit: 1,
         declarations: readings[0].declarations,
     };
     assert_eq!(reports, [(lfdi, Report::Readings(vec![volts]))]);

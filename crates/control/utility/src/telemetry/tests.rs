@@ -37,6 +37,7 @@ fn reading(role_flags: u16, (unit, phase, flow): (u8, u8, u8), value: i64, age_s
         declared_phases: 0,
         point: 1,
         declared_points: 1,
+        points_with_its_unit: 2,
         declarations: 0,
     }
 }
@@ -186,7 +187,13 @@ fn a_maximum_bounds_only_the_flow_in_its_own_direction() {
 
 fn of_point(point: u128, declared_points: usize, watts: i64, age_s: i64) -> Reading {
     let declarations = declared_points as u64;
-    Reading { point, declared_points, declarations, ..reading(INVERTER, (WATTS, 0, REVERSE), watts, age_s) }
+    Reading {
+        point,
+        declared_points,
+        points_with_its_unit: declared_points,
+        declarations,
+        ..reading(INVERTER, (WATTS, 0, REVERSE), watts, age_s)
+    }
 }
 
 #[test]
