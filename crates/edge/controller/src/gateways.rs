@@ -82,12 +82,39 @@ impl Excerpts {
     }
 }
 
+/// The new assignments that have been sent unasked, until they are acknowledged.
+#[derive(Default)]
+struct Pushed {
+    untaken: BTreeMap<NodeId, Message>,
+    taken: usize,
+    /// When the last was sent or taken.
+    latest: Option<Instant>,
+}
+
+impl Pushed {
+    /// If most have been taken and no more are, the rest were lost, and are sent once more. If most have not, they may be in a queue,
+    /// and are left to the reminders.
+    fn advance(&mut self, out: &mut Outside) {
+        let Some(latest) = self.latest else { return };
+        let were_lost = self.taken >= self.untaken.len();
+        let timeout = self.untaken.keys().filter(|_| were_lost).map(|&it| out.links.timeout(it)).min();
+        let due = latest + timeout.map_or(REMINDER_PERIOD, |it| it + out.links.queueing());
+        if out.now < due {
+            return out.wake_by(due);
+        }
+        for (gateway, assignment) in std::mem::take(self).untaken.into_iter().filter(|_| were_lost) {
+            out.links.send(gateway, assignment);
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Gateways {
+    pushed: Pushed,
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
     /// The revision that each gateway has yet to note, when to remind it, and from when it is overdue.
     reminders: BTreeMap<NodeId, (Revision, Instant, Instant)>,
-    /// The revision that each gateway last checked in with. It needs no reminder of that.
+    /// The revision that each gateway last checked in with, or has since taken. It needs no reminder of that.
     reported: BTreeMap<NodeId, Revision>,
     /// See [`Receipt::remit`]. Each is with the start that gave it, whose frames may raise its revision.
     remits: BTreeMap<NodeId, (Remit, u64)>,
@@ -150,14 +177,23 @@ impl Gateways {
                 }
                 let ages = ages(&sealed.label, None, self.joined.get(&gateway), stock, out.now);
                 let narrowed = self.atoms.narrowings(&slice.label, gateway, self.reported.get(&gateway).copied());
-                out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new(), ages, narrowed));
+                let assignment = Message::Assignment(Box::new(excerpt), Vec::new(), ages, narrowed);
+                // One with no remit acknowledges nothing.
+                if self.remits.contains_key(&gateway) {
+                    self.pushed.untaken.insert(gateway, assignment.clone());
+                    self.pushed.latest = Some(out.now);
+                }
+                out.links.send(gateway, assignment);
             }
         }
-        let at = out.now + REMINDER_GAP * (rank as u32 + 1);
         // One that has left may have done so in a slice that never came here, and have an older assignment than this slice.
         let former =
             before.iter().flat_map(|it| it.gateways.iter().map(|gateway| (gateway, Revision(it.label.revision.0 + 1))));
         for (&gateway, newer) in sealed.gateways.iter().map(|it| (it, slice.label.revision)).chain(former) {
+            let at = out.now
+                + REMINDER_GAP * rank as u32
+                + out.links.timeout(gateway).max(REMINDER_GAP)
+                + out.links.queueing();
             let (revision, due, _) = self.reminders.entry(gateway).or_insert((newer, at, at + REMINDER_PERIOD));
             (*revision, *due) = (newer.max(*revision), at.min(*due));
         }
@@ -193,6 +229,18 @@ impl Gateways {
     pub fn hear_noted(&mut self, gateway: NodeId, noted: Revision) {
         if self.reminders.get(&gateway).is_some_and(|&(revision, ..)| revision <= noted) {
             self.reminders.remove(&gateway);
+        }
+    }
+
+    /// `remit` is the revision that its remit now has, and `boot` the start that says so.
+    pub fn hear_taken(&mut self, gateway: NodeId, revision: Revision, (remit, boot): (Revision, u64), now: Instant) {
+        self.hear_noted(gateway, revision);
+        if !self.reminders.contains_key(&gateway) && self.pushed.untaken.remove(&gateway).is_some() {
+            (self.pushed.taken, self.pushed.latest) = (self.pushed.taken + 1, Some(now));
+        }
+        self.reported.entry(gateway).and_modify(|reported| *reported = revision.max(*reported));
+        if let Some((known, _)) = self.remits.get_mut(&gateway).filter(|it| it.1 == boot) {
+            known.revision = known.revision.max(remit);
         }
     }
 
@@ -259,6 +307,7 @@ impl Gateways {
     }
 
     pub fn advance(&mut self, parts: &Parts, out: &mut Outside) {
+        self.pushed.advance(out);
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
         let plans = LazyCell::new(|| parts.plans_of_gateways());
         for (site, (_, slice)) in Vec::from_iter(self.audits.extract_if(.., |_, (due, _)| *due <= out.now)) {
@@ -294,7 +343,7 @@ impl Gateways {
                 if !out.links.is_full() {
                     out.links.send(gateway, Message::Reminder(*revision));
                 }
-                *due = out.now + REMINDER_PERIOD;
+                *due = out.now + REMINDER_PERIOD + out.links.queueing();
             }
             out.wake_by(*due);
             true

@@ -113,10 +113,13 @@ struct Peer {
 }
 
 impl Peer {
-    fn agree(self, finished: HandshakeState) -> Option<Agreed> {
+    fn agree(self, mut finished: HandshakeState) -> Option<Agreed> {
+        // The method's name warns against using the keys themselves for anything else.
+        let keys = <[_; 2]>::from(finished.dangerously_get_raw_split());
+        let secret = blake3::derive_key("poletop session secret", keys.as_flattened());
         let cipher = Box::new(SessionKeys(finished.into_stateless_transport_mode().ok()?));
         let Peer { id, key_generation, is_gateway, payload } = self;
-        Some(Agreed { peer: id, key_generation, is_gateway, payload, cipher })
+        Some(Agreed { peer: id, key_generation, is_gateway, payload, cipher, secret })
     }
 }
 

@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{
-    Assignment, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, SiteId, Snug, TimedAtom,
+    Assignment, Duty, NodeId, Output, Revision, RevokedDigest, SealedAssignment, SignedRevocation, SiteId, Snug,
+    TimedAtom,
 };
+use poletop_protocol::link::Taken;
 use poletop_protocol::message::{Age, Narrowing};
 use poletop_protocol::timing::{HANDOVER, RETRY};
 
@@ -15,6 +17,16 @@ use crate::{Gateway, Instant, rollout};
 
 fn outputs_of(assignment: &Assignment) -> impl Iterator<Item = &Output> {
     assignment.duties.iter().flat_map(|duty| duty.outputs.iter())
+}
+
+/// A fact may move an output to another scope, and so to another duty.
+fn have_the_same_outputs<'a>(one: &'a Assignment, other: &'a Assignment) -> bool {
+    let sorted = |duties: &'a [Duty]| {
+        let mut all = Vec::from_iter(duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (&duty.program, it))));
+        all.sort_by_key(|&(program, output)| (program, &output.device, &output.name));
+        all
+    };
+    one.dropped == other.dropped && sorted(&one.duties) == sorted(&other.duties)
 }
 
 impl Gateway {
@@ -60,6 +72,14 @@ impl Gateway {
         } else if is_newer && !self.revocations.bars(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
+        }
+    }
+
+    /// One that has no remit is still checking in.
+    pub(crate) fn acknowledge_the_assignment(&mut self, giver: NodeId) {
+        if let Some((own, remit)) = self.assignment.as_ref().zip(self.hosts.remit) {
+            let taken = Taken::Assignment { revision: own.revision, remit: remit.revision };
+            self.out.links.acknowledge(taken, giver, self.hosts.ids());
         }
     }
 
@@ -160,11 +180,7 @@ impl Gateway {
             out.links.note_change_of_plan();
         }
         self.hosts.follow(&assignment.hosts, out);
-        if !self
-            .assignment
-            .as_ref()
-            .is_some_and(|old| outputs_of(old).eq(outputs_of(&assignment)) && old.dropped == assignment.dropped)
-        {
+        if !self.assignment.as_ref().is_some_and(|old| have_the_same_outputs(old, &assignment)) {
             self.hosts.outputs_since = assignment.revision;
         }
         self.devices.follow(&assignment, deadline, out);

@@ -236,6 +236,22 @@ impl Overrides {
         self.directives.held().filter(|(_, held)| is_spent(held)).map(|(id, _)| id).chain(rejected).collect()
     }
 
+    /// A host has just given this. The others get a manifest from the keepers too, and all the pieces that it names, so they need no offer
+    /// of those. Any other piece may be here alone, such as a stop that was never saved.
+    fn note_what_the_keepers_are_spreading(&mut self, given: DirectiveId) {
+        let Overrides { directives, holdings, .. } = self;
+        let mut ids = Vec::new();
+        if let Some(piece) = directives.get(given) {
+            ids.extend(holdings.current().any(|it| it.names_the_piece(piece.name())).then_some(given));
+        } else if let Some(manifest) = holdings.current().find(|it| it.id() == given) {
+            let named = directives.pieces().filter(|(_, piece)| manifest.names_the_piece(piece.name()));
+            ids.extend(named.map(|(id, _)| id).chain([given]));
+        }
+        for host in directives.hosts.clone() {
+            ids.iter().for_each(|&id| directives.note_that_it_has(host, id));
+        }
+    }
+
     /// Hosts that have restarted may have lost any of it.
     fn offer(&mut self, hosts: impl Iterator<Item = NodeId>, revocations: &Revocations, now: Instant) {
         let manifests = self.holdings.all().filter(|it| it.number > 0 && !revocations.bars(it.sealer));
@@ -244,7 +260,8 @@ impl Overrides {
         let sound = self.directives.held().filter(|(_, held)| !revocations.bars(held.sealer)).map(|(id, _)| id);
         let ids = Vec::from_iter(sound.chain(manifests.keys().copied()));
         manifests.into_values().for_each(|sealed| self.directives.add_manifest(sealed, None));
-        for host in hosts {
+        self.directives.hosts = hosts.collect();
+        for host in self.directives.hosts.clone() {
             ids.iter().for_each(|&id| self.directives.owe(host, id, LAST_TURN, now));
         }
     }
@@ -287,9 +304,9 @@ impl Gateway {
         }
         let Gateway { overrides, out, signatures, revocations, .. } = self;
         let Some(given) = overrides.directives.hear(from, talk, out.now, &mut out.links) else { return };
-        let me = overrides.me;
+        let (me, id) = (overrides.me, given.id());
         let is_wanted = |it: &Directive| it.is_for(me) || overrides.lacked_pieces(me).any(|name| name == it.name());
-        match given.check(from, (&**signatures, revocations), &mut out.links) {
+        match overrides.directives.check(given, from, (&**signatures, revocations), &mut out.links) {
             Some(Checked::Piece(held)) if is_wanted(&held.sealed.directive) => self.take_piece(held, from),
             Some(Checked::Manifest(manifest)) => {
                 overrides.directives.add_manifest(manifest.sealed.clone(), Some(from));
@@ -297,6 +314,9 @@ impl Gateway {
                 overrides.note_a_part();
             }
             _ => out.counters.forged += 1,
+        }
+        if self.overrides.directives.hosts.contains(&from) {
+            self.overrides.note_what_the_keepers_are_spreading(id);
         }
     }
 

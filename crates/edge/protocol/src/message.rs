@@ -12,7 +12,7 @@ use crate::edge::Unaddressed;
 pub use crate::edge::{Channel, Note, Span};
 use crate::host::Mirror;
 use crate::link::Doorbell;
-use crate::link::{Fragment, Lacking};
+use crate::link::{Fragment, Lacking, Proof, Taken};
 use crate::record::{self, RecordTalk};
 
 /// A change that could have made the atoms of some of a gateway's timers false.
@@ -95,6 +95,11 @@ pub enum Message {
     KeepDoorbells(Vec<Doorbell>),
     /// The other way, once it has restarted.
     YourDoorbells(Vec<Doorbell>),
+
+    /// From a gateway to the controller that gave it, with a proof for each of its other hosts.
+    Taken(Taken, Vec<(NodeId, Proof)>),
+    /// From there to one of those, with the proof of each gateway.
+    TakenBy(Taken, Vec<(NodeId, Proof)>),
 }
 
 /// How slices spread. See the controller's `stock`.

@@ -204,7 +204,7 @@ impl Carrier {
         {
             return;
         }
-        match given.check(from, (seals, &stock.revocations), &mut out.links) {
+        match self.directives.check(given, from, (seals, &stock.revocations), &mut out.links) {
             Some(Checked::Piece(held)) => {
                 self.found.insert(held.sealed.directive.id());
                 self.add_piece(held, Some(from));
@@ -213,6 +213,10 @@ impl Carrier {
             Some(Checked::Manifest(it)) => self.manifests.add(it, Some(from), &mut self.directives),
             None => out.counters.forged += 1,
         }
+    }
+
+    pub fn note_that_it_has(&mut self, gateway: NodeId, id: DirectiveId) {
+        self.directives.note_that_it_has(gateway, id);
     }
 
     pub fn hear_headcount(&mut self, sender: Sender, talk: HeadcountTalk, stock: &Stock, out: &mut Outside) {
@@ -357,7 +361,11 @@ impl Carrier {
                 turn_among(&label.depots, me).unwrap_or(LAST_TURN),
             );
             if let Some(wait) = turn_among(&label.hosts, me) {
-                gateways.iter().for_each(|&gateway| owe(&[gateway], &(&addressed.to(&[gateway]) | &manifests), wait));
+                for &gateway in gateways.iter() {
+                    // The first host's word comes only after the gateway's.
+                    let wait = if wait.is_zero() { wait } else { wait + out.links.round_trip(gateway) };
+                    owe(&[gateway], &(&addressed.to(&[gateway]) | &manifests), wait);
+                }
             }
             upward.extend(manifests);
         }

@@ -3,6 +3,8 @@
 //!
 //! A node says which peers it owes each one, and goes on offering it until the peer has it. A new session makes it all owed again.
 //! Nothing is sent while nothing is owed. The order in which they arrive does not matter.
+//!
+//! All of a gateway's hosts owe it the same. The first gives it, and tells the others that it was [taken](Taken) before their turns come.
 
 pub mod catching_up;
 mod peer;
@@ -21,9 +23,10 @@ use poletop_plan::evidence::Standing;
 use poletop_plan::manifest::{CheckedManifest, SealedManifest};
 use poletop_plan::{KeyId, NodeId, Revocations, Signatures};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use urgent::Urgent;
 
-use crate::link::Links;
+use crate::link::{Links, Taken};
 use crate::{Instant, Message};
 
 /// Several nodes owe a peer the same directive. The first gives it at once, and the others offer it this far apart.
@@ -33,8 +36,9 @@ pub const LAST_TURN: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum DirectiveTalk {
-    /// Answered by `Stock`, as `Give` is.
+    /// Answered by `Stock`.
     Offer(Vec<DirectiveId>),
+    /// The same, or by [`Message::Taken`] from a gateway to a host.
     Give(Given),
     /// The sender needs no more word of the first, and asks for the second. It may ask for a piece by its name.
     Stock {
@@ -92,6 +96,8 @@ pub struct Directives {
     pieces: BTreeMap<DirectiveId, Held>,
     manifests: BTreeMap<DirectiveId, SealedManifest>,
     peers: BTreeMap<NodeId, Peer>,
+    /// A gateway's.
+    pub hosts: SmallVec<[NodeId; 4]>,
     urgent: Urgent,
     due: Instant,
 }
@@ -103,10 +109,13 @@ impl Given {
             Given::Manifest(sealed) => sealed.manifest.id(),
         }
     }
+}
 
+impl Directives {
     /// `None` if it is forged, or its sealer is revoked. Either way the peer is told not to send it again.
     pub fn check(
-        self,
+        &self,
+        given: Given,
         from: NodeId,
         (signatures, revocations): (&dyn Signatures, &Revocations),
         links: &mut Links,
@@ -114,8 +123,8 @@ impl Given {
         if !links.may_show_a_seal(from) {
             return None;
         }
-        let id = self.id();
-        let checked = match self {
+        let id = given.id();
+        let checked = match given {
             Given::Piece(sealed) => {
                 sealed.sealer(signatures).map(|sealer| (sealer, Checked::Piece(Held { sealed, sealer })))
             }
@@ -129,19 +138,25 @@ impl Given {
             }
             Some(_) => {}
         }
-        acknowledge(from, id, links);
-        checked.filter(|&(sealer, _)| !revocations.bars(sealer)).map(|(_, checked)| checked)
+        let checked = checked.filter(|&(sealer, _)| !revocations.bars(sealer)).map(|(_, checked)| checked);
+        self.acknowledge(from, id, checked.is_some(), links);
+        checked
     }
-}
 
-fn acknowledge(to: NodeId, id: DirectiveId, links: &mut Links) {
-    links.send(to, Message::Directives(DirectiveTalk::Stock { has: vec![id], lacks: Vec::new() }));
+    /// The other hosts may have a sound copy of one that is refused, so they are told nothing of that.
+    fn acknowledge(&self, to: NodeId, id: DirectiveId, is_taken: bool, links: &mut Links) {
+        if is_taken && self.hosts.contains(&to) {
+            links.acknowledge(Taken::Directive(id), to, self.hosts.iter().copied());
+        } else {
+            links.send(to, Message::Directives(DirectiveTalk::Stock { has: vec![id], lacks: Vec::new() }));
+        }
+    }
 }
 
 impl Default for Directives {
     fn default() -> Directives {
         let (pieces, manifests, peers) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        Directives { pieces, manifests, peers, urgent: Urgent::default(), due: Instant::NEVER }
+        Directives { pieces, manifests, peers, hosts: SmallVec::new(), urgent: Urgent::default(), due: Instant::NEVER }
     }
 }
 
@@ -250,13 +265,13 @@ impl Directives {
         }
     }
 
-    /// Gives back what is news, for the caller to [check](Given::check) and add.
+    /// Gives back what is news, for the caller to [check](Directives::check) and add.
     pub fn hear(&mut self, from: NodeId, talk: DirectiveTalk, now: Instant, links: &mut Links) -> Option<Given> {
         match talk {
             DirectiveTalk::Give(given) if !self.knows(given.id()) => return Some(given),
             DirectiveTalk::Give(given) => {
                 self.note_that_it_has(from, given.id());
-                acknowledge(from, given.id(), links);
+                self.acknowledge(from, given.id(), true, links);
             }
             DirectiveTalk::Offer(ids) => {
                 let (has, lacks): (Vec<_>, _) = ids.into_iter().partition(|&id| self.knows(id));
@@ -275,8 +290,11 @@ impl Directives {
         None
     }
 
-    fn note_that_it_has(&mut self, peer: NodeId, id: DirectiveId) {
-        self.peers.entry(peer).or_default().note_that_it_has(id);
+    /// It changes nothing unless this node has it too.
+    pub fn note_that_it_has(&mut self, peer: NodeId, id: DirectiveId) {
+        if self.knows(id) {
+            self.peers.entry(peer).or_default().note_that_it_has(id);
+        }
     }
 
     /// Sends what is due, and says when more will be.
@@ -288,6 +306,13 @@ impl Directives {
                 piece.or_else(|| self.manifests.get(&id).cloned().map(Given::Manifest)).map(DirectiveTalk::Give)
             };
             for (&to, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.due <= now) {
+                peer.put_off(now, links.queueing(), self.urgent.stops());
+                if now < peer.due {
+                    continue;
+                }
+                if links.is_a_gateway(to) {
+                    peer.spare_an_offer_of(self.urgent.stops());
+                }
                 let round_trip = links.heard(to).map(|_| links.round_trip(to));
                 let (given, offered) = peer.take_turn(now, round_trip, &urgent);
                 let offer = (!offered.is_empty()).then_some(DirectiveTalk::Offer(offered));

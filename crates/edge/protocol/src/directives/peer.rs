@@ -1,11 +1,11 @@
 //! What one peer is owed, and when it is next told.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::directive::{DirectiveId, Subject};
 
-use super::LAST_TURN;
+use super::{LAST_TURN, TURN};
 use crate::Instant;
 
 /// An offer is repeated this long after its answer was due, and then less and less often.
@@ -22,12 +22,15 @@ const GIVING_GAP: Duration = Duration::from_millis(25);
 #[derive(Clone, Debug)]
 pub struct Peer {
     has: BTreeSet<DirectiveId>,
-    owed: BTreeSet<DirectiveId>,
+    /// Each with when it is this node's turn to speak of it.
+    owed: BTreeMap<DirectiveId, Instant>,
     /// Those of `owed` that are to be given, and not only offered.
     wanted: BTreeSet<DirectiveId>,
     /// The shortest with which it has been owed anything.
     wait: Duration,
     pub due: Instant,
+    /// Whether that has allowed for a queue.
+    is_put_off: bool,
     unanswered: u32,
 }
 
@@ -42,8 +45,8 @@ fn remove_all(own: &mut BTreeSet<DirectiveId>, ids: &BTreeSet<DirectiveId>) {
 
 impl Default for Peer {
     fn default() -> Peer {
-        let [has, owed, wanted] = [const { BTreeSet::new() }; 3];
-        Peer { has, owed, wanted, wait: LAST_TURN, due: Instant::NEVER, unanswered: 0 }
+        let (has, owed, wanted) = Default::default();
+        Peer { has, owed, wanted, wait: LAST_TURN, due: Instant::NEVER, is_put_off: false, unanswered: 0 }
     }
 }
 
@@ -62,7 +65,8 @@ impl Peer {
 
     pub fn owe(&mut self, id: DirectiveId, wait: Duration, now: Instant) {
         self.wait = self.wait.min(wait);
-        if !self.has.contains(&id) && self.owed.insert(id) {
+        if !self.has.contains(&id) && !self.owed.contains_key(&id) {
+            self.owed.insert(id, now + wait);
             self.wanted.extend(wait.is_zero().then_some(id));
             self.due = self.due.min(now + wait);
             self.unanswered = if self.owed.len() == 1 { 0 } else { self.unanswered.min(MOST_CALLS - 1) };
@@ -70,7 +74,12 @@ impl Peer {
     }
 
     pub fn forget_all(&mut self, ids: &BTreeSet<DirectiveId>) {
-        [&mut self.has, &mut self.owed, &mut self.wanted].into_iter().for_each(|own| remove_all(own, ids));
+        [&mut self.has, &mut self.wanted].into_iter().for_each(|own| remove_all(own, ids));
+        if self.owed.len() < ids.len() {
+            self.owed.retain(|id, _| !ids.contains(id));
+        } else {
+            ids.iter().for_each(|id| _ = self.owed.remove(id));
+        }
     }
 
     pub fn doubt(&mut self, ids: &BTreeSet<DirectiveId>) {
@@ -78,18 +87,21 @@ impl Peer {
     }
 
     pub fn note_that_it_has(&mut self, id: DirectiveId) {
-        self.owed.remove(&id);
+        if self.owed.remove(&id).is_some() {
+            self.unanswered = 0;
+        }
         self.wanted.remove(&id);
         self.has.insert(id);
     }
 
     pub fn start_afresh(&mut self, now: Instant) {
-        self.owed.append(&mut self.has);
+        self.owed.extend(std::mem::take(&mut self.has).into_iter().map(|id| (id, now + self.wait)));
         (self.due, self.unanswered) = (self.due.min(now + self.wait), 0);
     }
 
     pub fn hurry(&mut self, now: Instant) {
         if !self.owed.is_empty() && self.wanted.is_empty() {
+            self.owed.values_mut().take(1).for_each(|turn| *turn = now);
             self.due = self.due.min(now);
         }
     }
@@ -97,20 +109,40 @@ impl Peer {
     /// What it `lacks` is given, whatever it has said before.
     pub fn hear_stock(&mut self, has: &[DirectiveId], lacks: &[DirectiveId], now: Instant) {
         for &id in has {
-            if self.owed.contains(&id) {
+            if self.owed.contains_key(&id) {
                 self.note_that_it_has(id);
-                self.unanswered = 0;
             }
         }
         let was_giving = !self.wanted.is_empty();
         for id in lacks {
             self.has.remove(id);
         }
-        self.owed.extend(lacks);
+        self.owed.extend(lacks.iter().map(|&id| (id, now)));
         self.wanted.extend(lacks);
         if !was_giving && (!self.wanted.is_empty() || has.len() == MOST_OFFERED) {
             self.due = now;
         }
+    }
+
+    /// Call it when the peer is due. What was due may have been acknowledged since, or the word of that may be in a queue. So an offer
+    /// waits for as much longer as replies now take, once. For a stop that is at most a [`TURN`] more for each try.
+    pub fn put_off(&mut self, now: Instant, queueing: Duration, stops: &[DirectiveId]) {
+        if !self.wanted.is_empty() || self.owed.is_empty() {
+            return;
+        }
+        let turn = self.owed.values().take(MOST_OFFERED).copied().min().filter(|_| self.owed.len() <= MOST_OFFERED);
+        if let Some(turn) = turn.filter(|&turn| now < turn) {
+            (self.due, self.is_put_off) = (turn, false);
+        } else if !std::mem::replace(&mut self.is_put_off, true) {
+            let is_for_a_stop = stops.iter().any(|id| self.owed.contains_key(id));
+            self.due =
+                now + if is_for_a_stop { queueing.min(TURN * (1 + self.unanswered.min(MOST_CALLS))) } else { queueing };
+        }
+    }
+
+    /// These are given at the first two tries, which saves a round trip.
+    pub fn spare_an_offer_of(&mut self, stops: &[DirectiveId]) {
+        self.wanted.extend(stops.iter().filter(|id| self.unanswered < 2 && self.owed.contains_key(id)));
     }
 
     /// What to give now, and what to offer. The `urgent` go first, in their order. There is no `round_trip` if there is no session.
@@ -120,17 +152,17 @@ impl Peer {
         round_trip: Option<Duration>,
         urgent: &[DirectiveId],
     ) -> (Vec<DirectiveId>, Vec<DirectiveId>) {
-        let urgent = Vec::from_iter(urgent.iter().copied().filter(|id| self.owed.contains(id)));
+        let urgent = Vec::from_iter(urgent.iter().copied().filter(|id| self.owed.contains_key(id)));
         let most = if round_trip.is_some() { MOST_GIVEN } else { 0 };
         let mut given = Vec::from_iter(urgent.iter().copied().filter(|id| self.wanted.contains(id)).take(most));
         given.iter().for_each(|id| _ = self.wanted.remove(id));
         given.extend(std::iter::from_fn(|| self.wanted.pop_first()).take(most - given.len()));
         let is_untold = |id| given.is_empty() || !self.wanted.contains(id) && !given.contains(id);
         let first = urgent.iter().filter(|&id| is_untold(id));
-        let others = self.owed.iter().take_while(|_| given.is_empty()).filter(|id| !urgent.contains(id));
+        let others = self.owed.keys().take_while(|_| given.is_empty()).filter(|id| !urgent.contains(id));
         let offered = first.chain(others).copied().take(MOST_OFFERED).collect();
         let retry = (FIRST_RETRY * 2_u32.pow(self.unanswered.min(MOST_CALLS))).min(LONGEST_RETRY);
-        self.unanswered = self.unanswered.saturating_add(1);
+        (self.unanswered, self.is_put_off) = (self.unanswered.saturating_add(1), false);
         self.due = match round_trip {
             _ if self.owed.is_empty() => Instant::NEVER,
             None if self.unanswered >= MOST_CALLS => Instant::NEVER,

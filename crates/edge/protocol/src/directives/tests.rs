@@ -79,7 +79,9 @@ impl Chain {
                 Event::Connected { peer, .. } => directives.handle_connected(peer, now),
                 Event::Message(sender, Message::Directives(talk)) => {
                     let given = directives.hear(sender.id, talk, now, links);
-                    match given.and_then(|it| it.check(sender.id, (&AnySeal, &Revocations::default()), links)) {
+                    match given
+                        .and_then(|it| directives.check(it, sender.id, (&AnySeal, &Revocations::default()), links))
+                    {
                         Some(Checked::Piece(held)) => directives.add(held, Some(sender.id)),
                         Some(Checked::Manifest(it)) => directives.add_manifest(it.sealed, Some(sender.id)),
                         None => {}

@@ -20,6 +20,10 @@ impl Urgent {
         latest.drain(..latest.len().saturating_sub(MOST));
     }
 
+    pub fn stops(&self) -> &[DirectiveId] {
+        &self.stops
+    }
+
     pub fn in_order(&self) -> Vec<DirectiveId> {
         [&self.stops[..], &self.others].concat()
     }

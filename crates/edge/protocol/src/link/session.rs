@@ -26,6 +26,7 @@ pub struct Session {
     /// This node has changed its key since.
     pub has_our_old_key: bool,
     cipher: Box<dyn Cipher>,
+    pub secret: [u8; 32],
     sent: u32,
     /// The highest counter received, and a bit for it and each of the 127 before.
     highest: u32,
@@ -41,7 +42,7 @@ pub enum Refusal {
 
 impl Session {
     pub fn new(ours: Index, theirs: Index, boot: u64, opened: Instant, agreed: Agreed) -> Session {
-        let Agreed { key_generation, cipher, .. } = agreed;
+        let Agreed { key_generation, cipher, secret, .. } = agreed;
         Session {
             ours,
             theirs,
@@ -50,6 +51,7 @@ impl Session {
             key_generation,
             has_our_old_key: false,
             cipher,
+            secret,
             sent: 0,
             highest: 0,
             seen: 1,

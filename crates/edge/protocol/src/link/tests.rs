@@ -36,6 +36,7 @@ impl Keyed {
             is_gateway: false,
             payload,
             cipher: Box::new(Keyed { key: self.key + share, peer, ..self }),
+            secret: [0; 32],
         })
     }
 
