@@ -11,7 +11,7 @@ use poletop_plan::{
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::{Post, Queue};
 use poletop_protocol::link::Sender;
-use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt, Remit};
+use poletop_protocol::message::{Age, CheckIn, Message, Narrowing, Receipt, Remit, SliceTalk};
 use poletop_protocol::record;
 use poletop_protocol::timing::{HANDOVER, LATE, PATIENCE};
 use rustc_hash::FxHashMap;
@@ -111,6 +111,8 @@ impl Pushed {
 #[derive(Default)]
 pub struct Gateways {
     pushed: Pushed,
+    /// On a depot: the revision that is beginning, and how many gateways had yet to take it.
+    beginning: Option<(Revision, usize)>,
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
     /// The revision that each gateway has yet to note, when to remind it, and from when it is overdue.
     reminders: BTreeMap<NodeId, (Revision, Instant, Instant)>,
@@ -196,6 +198,9 @@ impl Gateways {
                 + out.links.queueing();
             let (revision, due, _) = self.reminders.entry(gateway).or_insert((newer, at, at + REMINDER_PERIOD));
             (*revision, *due) = (newer.max(*revision), at.min(*due));
+        }
+        if before.is_some() && slice.label.depots.contains(&out.me) {
+            self.beginning = Some((slice.label.revision, self.reminders.len()));
         }
     }
 
@@ -306,8 +311,15 @@ impl Gateways {
         Vec::from_iter(BTreeSet::from_iter(behind.map(|(gateway, _)| gateway)))
     }
 
-    pub fn advance(&mut self, parts: &Parts, out: &mut Outside) {
+    pub fn advance(&mut self, parts: &Parts, stock: &Stock, out: &mut Outside) {
         self.pushed.advance(out);
+        if let Some((revision, _)) = self.beginning.take_if(|&mut (_, awaited)| self.reminders.len() * 2 < awaited) {
+            for &keeper in stock.sources.all_keepers().0 {
+                if keeper == out.me || out.links.heard(keeper).is_some() {
+                    out.tell(keeper, SliceTalk::Taken(revision));
+                }
+            }
+        }
         self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
         let plans = LazyCell::new(|| parts.plans_of_gateways());
         for (site, (_, slice)) in Vec::from_iter(self.audits.extract_if(.., |_, (due, _)| *due <= out.now)) {

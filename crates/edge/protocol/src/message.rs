@@ -132,6 +132,8 @@ pub enum SliceTalk {
     Sent(Vec<u8>),
     /// From a keeper's board that has no slice at all. Answered by `Have`.
     WhatHaveYou,
+    /// From a depot to the keepers' boards, once: most of the gateways that it hosts have taken this revision.
+    Taken(Revision),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -82,12 +82,21 @@ fn overload_ends_by_itself_on_a_machine_with_room_for_three_times_the_calm_traff
     }
 }
 
+/// The grid sends about 12,000 datagrams a second. If all its areas began together, this machine would collapse.
 #[test]
 fn the_areas_of_a_large_grid_begin_a_change_in_turn() {
+    let machine = Options { datagrams_per_s: Some(28_000), unlimited_for: seconds(7.0), ..Options::default() };
+    let record = crate::outcome::simulate(&calm(200, 11.0).deploy(7.0, next()).0, machine).unwrap();
+    assert_eq!(record.plant.totals.failsafe_inverter_s, 0.0);
+    assert!(record.plant.writes["limit"].values().all(|writes| writes.last().unwrap().revision.0 == 2));
+}
+
+#[test]
+fn turns_are_short_where_there_is_room() {
     let record = crate::outcome::simulate(&calm(200, 3.5).deploy(0.5, next()).0, Options::default()).unwrap();
     let switch = |writes: &Vec<Write>| writes.iter().find(|write| write.revision.0 == 2).expect("it is in force").at;
     let mut switched = Vec::from_iter(record.plant.writes["limit"].values().map(switch));
     switched.sort();
-    let shortest = switched.windows(switched.len() / 2).map(|half| half[half.len() - 1] - half[0]).min().unwrap();
-    assert!(shortest > seconds(0.25), "half of the grid switched within {shortest:?}");
+    let most = switched[switched.len() * 95 / 100] - switched[0];
+    assert!(most < seconds(0.9), "95% of the grid switched within {most:?}");
 }

@@ -12,6 +12,7 @@ use poletop_protocol::message::Offer;
 use super::copies::Keepers;
 use super::courier::Pending;
 use super::queue::{Batch, Queue, Touched};
+use super::turns::Turns;
 use super::{Parcel, Stock, first_stops, is_for};
 use crate::Instant;
 use crate::outside::Outside;
@@ -21,10 +22,7 @@ pub const DELIVERY: Duration = Duration::from_millis(1_500);
 /// How often those who have not confirmed are asked again. Each slice adds a little, which bounds what a large change sends.
 const ASKING_GAP: Duration = Duration::from_millis(250);
 const GAP_FOR_EACH_SLICE: Duration = Duration::from_micros(20);
-/// Areas may share a network or a machine, so they are told one after another that a change has begun, this long for each gateway.
-/// That uses only what is left of [`DELIVERY`], and [`LAST_TURNS`] more.
-const TURN_FOR_EACH_GATEWAY: Duration = Duration::from_micros(1_400);
-/// Delivery is slowest when turns are most needed. A change that begins this much later still has the whole of its rollout.
+/// The areas' [`Turns`] use what is left of [`DELIVERY`], and this much more. Delivery is slowest when they are most needed. A change that begins this much later still has the whole of its rollout.
 const LAST_TURNS: Duration = Duration::from_millis(500);
 /// A new plan runs beside the last for a second or two, and costs as much. So a site's next change is not sent until this long
 /// after the last began, and all that is saved meanwhile becomes one plan. Only one that undoes the last waits longer, which leaves it time for its delivery.
@@ -52,6 +50,8 @@ struct Change {
     /// The slices that are yet to be confirmed as delivered, and later as begun.
     unconfirmed: BTreeMap<SiteId, Progress>,
     has_begun: bool,
+    /// Once it has. A site is not among the `unconfirmed` before its area's turn.
+    turns: Turns,
     /// When it first asked about the present stage, when it is to ask next, and when that stage ends regardless.
     first_asked: Instant,
     next_ask: Instant,
@@ -66,8 +66,8 @@ struct Progress {
     is_vouched_for: bool,
     /// Whether only its spare is lacking.
     is_enough: bool,
-    /// How long after the start of the present stage it is next to be asked about.
-    turn: Duration,
+    /// When it was first asked about in the present stage, and when it is to be asked about next.
+    asked: Option<(Instant, Instant)>,
 }
 
 impl Change {
@@ -76,21 +76,13 @@ impl Change {
         (self.first_asked, self.next_ask, self.deadline) = (now, now, deadline);
     }
 
-    /// Gives each area its turn to begin, within this time.
-    fn take_turns(&mut self, within: Duration) {
-        let mut areas = BTreeMap::<_, (Duration, Vec<SiteId>)>::new();
-        for (&site, Parcel { slice, .. }) in &self.parcels {
-            let (length, sites) = areas.entry(slice.label.depots.iter().min()).or_default();
-            *length += TURN_FOR_EACH_GATEWAY * slice.gateways.len() as u32;
-            sites.push(site);
+    fn take_turns(&mut self, out: &mut Outside) {
+        while let Some(sites) = self.turns.next(out.now) {
+            self.unconfirmed.extend(sites.into_iter().map(|site| (site, Progress::default())));
+            (self.next_ask, self.deadline) =
+                (out.now, if self.turns.due().is_none() { out.now + DELIVERY } else { Instant::NEVER });
         }
-        let wanted: Duration = areas.values().map(|&(length, _)| length).sum();
-        let (share, mut turn) = (if wanted > within { within.div_duration_f64(wanted) } else { 1.0 }, Duration::ZERO);
-        for (length, sites) in areas.into_values() {
-            self.unconfirmed.extend(sites.into_iter().map(|site| (site, Progress { turn, ..Progress::default() })));
-            self.deadline = self.first_asked + turn + DELIVERY;
-            turn += length.mul_f64(share);
-        }
+        out.wake_by(self.turns.due().unwrap_or(Instant::NEVER));
     }
 
     fn parcel_for(&self, peer: NodeId, site: SiteId) -> Option<Parcel> {
@@ -210,6 +202,7 @@ impl Stock {
             guides: self.sources.all_keepers().spares_for_moves(slices),
             unconfirmed: BTreeMap::new(),
             has_begun: false,
+            turns: Turns::default(),
             first_asked: out.now,
             next_ask: out.now,
             deadline: out.now,
@@ -241,6 +234,12 @@ impl Stock {
         })
     }
 
+    pub fn hear_taken(&mut self, depot: NodeId, revision: Revision, now: Instant) {
+        for change in self.changes.under_way.iter_mut().filter(|it| it.revisions.contains(&revision)) {
+            change.turns.hear_taken(depot, now);
+        }
+    }
+
     pub fn advance_changes(&mut self, out: &mut Outside) {
         self.changes.resting.retain(|&(_, until)| out.now < until);
         let mut all = std::mem::take(&mut self.changes.under_way);
@@ -257,7 +256,10 @@ impl Stock {
                 self.begin_change(change, out);
             }
         }
-        all.retain(|change| !change.unconfirmed.is_empty() && out.now < change.deadline);
+        all.iter_mut().for_each(|change| change.take_turns(out));
+        all.retain(|change| {
+            (!change.unconfirmed.is_empty() || change.turns.due().is_some()) && out.now < change.deadline
+        });
         self.changes.under_way = all;
         self.advance_the_queue(out);
         let mut all = std::mem::take(&mut self.changes.under_way);
@@ -286,8 +288,9 @@ impl Stock {
         self.changes.rest(change.parcels.keys().copied().collect(), out.now);
         (change.has_begun, self.changes.steps) = (true, self.changes.steps + 1);
         let left = change.deadline - out.now;
-        change.ask_afresh(out.now, out.now + DELIVERY);
-        change.take_turns(left + LAST_TURNS);
+        change.unconfirmed.clear();
+        change.first_asked = out.now;
+        change.turns = Turns::new(change.parcels.values().map(|it| &it.slice), left + LAST_TURNS, out.now);
         change.revisions.iter().for_each(|&revision| self.shelf.begin(revision, out.now));
         for (site, parcel) in &mut change.parcels {
             parcel.pending = None;
@@ -309,17 +312,17 @@ impl Stock {
         let mut due = Vec::new();
         change.next_ask = out.now + gap;
         for (&site, progress) in &mut change.unconfirmed {
-            let is_due = out.now >= change.first_asked + progress.turn;
-            if is_due {
-                progress.turn = out.now + gap - change.first_asked;
+            let (first, next) = progress.asked.get_or_insert((out.now, out.now));
+            if *next <= out.now {
+                *next = out.now + gap;
+                due.push((site, *first));
             }
-            change.next_ask = change.next_ask.min(change.first_asked + progress.turn);
-            due.extend(is_due.then_some(site));
+            change.next_ask = change.next_ask.min(*next);
         }
-        for site in due {
+        for (site, first_asked) in due {
             let parcel = &change.parcels[&site];
             let label = &parcel.slice.label;
-            let heard = |depot| out.links.heard(depot).unwrap_or(Instant::LONG_AGO).max(change.first_asked);
+            let heard = |depot| out.links.heard(depot).unwrap_or(Instant::LONG_AGO).max(first_asked);
             let is_forsaken = label.depots.iter().all(|&depot| depot != out.me && out.now - heard(depot) >= 2 * gap);
             let direct = first_stops(label).iter().chain(label.hosts.iter().filter(|_| is_forsaken));
             for to in BTreeSet::from_iter(direct.copied().chain(self.spares_of(site, change))) {

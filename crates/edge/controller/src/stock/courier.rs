@@ -62,6 +62,8 @@ pub struct Courier {
     /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
     granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
     offers: BTreeMap<NodeId, Vec<Offer>>,
+    /// Those that are to have their offers in two copies.
+    reliant: BTreeSet<NodeId>,
     questions: BTreeMap<NodeId, Vec<Offer>>,
     outbox: BTreeMap<NodeId, Vec<Parcel>>,
     /// Those in the outbox that have asked for their slices.
@@ -80,7 +82,13 @@ impl Courier {
         self.offer(to, offer(slice, false));
     }
 
+    /// The same, when several others are saying so too, so that one copy will do.
+    pub fn second(&mut self, to: NodeId, slice: &SealedSlice) {
+        self.offers.entry(to).or_default().push(offer(slice, false));
+    }
+
     fn offer(&mut self, to: NodeId, offer: Offer) {
+        self.reliant.insert(to);
         self.offers.entry(to).or_default().push(offer);
     }
 
@@ -120,7 +128,7 @@ impl Courier {
         }
         self.offers.remove(&out.me);
         while let Some((to, offers)) = self.offers.pop_first() {
-            out.tell_twice(to, SliceTalk::Offers(offers));
+            out.links.send_copies(to, Message::Slices(SliceTalk::Offers(offers)), self.reliant.remove(&to));
         }
         while let Some((to, offers)) = self.questions.pop_first() {
             out.tell(to, SliceTalk::Confirm(offers));

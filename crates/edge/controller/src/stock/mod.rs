@@ -21,6 +21,7 @@ mod sources;
 mod spares;
 #[cfg(test)]
 pub mod tests;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -265,6 +266,7 @@ impl Stock {
             for to in audience(label).filter(|&to| to != out.me && (is_first_depot || label.hosts.contains(&to))) {
                 match origin {
                     Origin::Keeper | Origin::Peer(_) if is_first_depot => self.courier.push(to, slice.clone()),
+                    Origin::Shelf if !is_first_depot => self.courier.second(to, &slice),
                     _ => self.courier.mention(to, &slice),
                 }
             }

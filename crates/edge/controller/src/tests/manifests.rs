@@ -5,6 +5,7 @@ use poletop_plan::manifest::{Era, Manifest, Named, Position, SealedManifest};
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given};
+use poletop_protocol::link::{Proof, Taken};
 
 use super::*;
 
@@ -152,4 +153,29 @@ fn a_gateway_that_returns_within_a_second_of_the_leaders_word_needs_no_other() {
     // The second runs from the question, since the leader may have spoken straight after that.
     board.wait(PATIENCE / 3);
     assert!(!is_told_at_once(&mut board));
+}
+
+/// The gateway's proof for this host, as it would reach the first.
+fn proof_of(victim: &mut Victim, taken: Taken) -> Proof {
+    let (place, me, gateway) = (victim.meet(victim.gateway()), victim.controller.out.me, victim.gateway());
+    victim.peers[place].1.acknowledge(taken, gateway, [me].into_iter());
+    let told = victim.told(place).into_iter();
+    told.filter_map(|it| if let Message::Taken(_, proofs) = it { Some(proofs[0].1) } else { None }).next().unwrap()
+}
+
+#[test]
+fn a_twins_word_spares_a_gateway_an_offer_only_with_that_gateways_proof_of_that_piece() {
+    let is_offered = |prove: fn(&mut Victim, Taken) -> Proof| {
+        let mut victim = Victim::new(false, 1);
+        let (piece, gateway, twin) = (victim.crews(), victim.gateway(), victim.slice.label.hosts[0]);
+        let (place, taken) = (victim.meet(gateway), Taken::Directive(piece.id()));
+        let proof = prove(&mut victim, taken);
+        victim.say(twin, give(Given::Piece(piece.seal(|text| text.into()))));
+        victim.say(twin, Message::TakenBy(taken, vec![(gateway, proof)]));
+        victim.wait(PATIENCE);
+        victim.told(place).iter().any(|it| matches!(it, Message::Directives(_)))
+    };
+    assert!(!is_offered(proof_of));
+    assert!(is_offered(|_, _| Proof::default()));
+    assert!(is_offered(|victim, _| proof_of(victim, Taken::Directive(*Subject(2).pieces().start()))));
 }

@@ -17,7 +17,7 @@ use poletop_plan::{
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
 use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
 use poletop_protocol::edge::Header;
-use poletop_protocol::link::{Event, Links, Unsecured};
+use poletop_protocol::link::{Event, Links, Taken, Unsecured};
 use poletop_protocol::message::{Channel, Message, Note, Receipt, Remit, encode};
 use poletop_protocol::record;
 use poletop_protocol::{Frame, Instant};
@@ -424,6 +424,9 @@ impl Host {
                         record: self.record.name(),
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
+                }
+                Event::Message(_, Message::Taken(Taken::Assignment { remit: revision, .. }, _)) => {
+                    self.remit = self.remit.map(|remit| Remit { revision, ..remit });
                 }
                 Event::Message(_, Message::Record(talk)) if self.keeps_a_record => {
                     self.record_bytes.push(encode(&talk).len());

@@ -195,3 +195,23 @@ fn a_piece_is_given_again_to_a_peer_that_asks_for_it_by_name_though_it_has_been_
     chain.run(true);
     assert_eq!(chain.pieces(), [1; 3]);
 }
+
+#[test]
+fn a_repeat_waits_for_as_long_as_replies_are_late_but_that_of_a_stop_hardly_does() {
+    let (id, late) = (*Subject(1).pieces().start(), Duration::from_secs(2));
+    let repeats_in_five_seconds = |queueing, stops: &[DirectiveId]| {
+        let (mut peer, mut times) = (Peer::default(), Vec::new());
+        peer.owe(id, Duration::ZERO, Instant(0));
+        while let now @ Instant(..5_000_000) = peer.due {
+            peer.put_off(now, queueing, stops);
+            if peer.due <= now {
+                peer.take_turn(now, Some(Duration::ZERO), stops);
+                times.push(now.0 / 1_000);
+            }
+        }
+        times
+    };
+    assert_eq!(repeats_in_five_seconds(Duration::ZERO, &[]), [0, 100, 300, 700, 1_500, 2_300, 3_100, 3_900, 4_700]);
+    assert_eq!(repeats_in_five_seconds(late, &[]), [0, 2_100, 4_300]);
+    assert_eq!(repeats_in_five_seconds(late, &[id]), [0, 400, 1_050, 2_050, 3_600]);
+}
