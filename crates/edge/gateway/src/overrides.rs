@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Subject};
+use poletop_plan::directive::{Confirmation, Directive, DirectiveId, Headcount, Subject};
 use poletop_plan::evidence::{Evidence, Standing};
 use poletop_plan::manifest::{CheckedManifest, SealedManifest};
 use poletop_plan::overrides::{Allowed, LIMIT, Override, Piece};
@@ -16,6 +16,7 @@ use poletop_plan::{Assignment, DeviceName, NodeId, Revocations};
 use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::LONGEST_ASKING_GAP;
 use poletop_protocol::directives::{Checked, DirectiveTalk, Directives, HeadcountTalk, Held, LAST_TURN, MOST_OFFERED};
+use poletop_protocol::timing::REPEAT;
 
 use crate::booklet::Fetching;
 use crate::clearance::ISLAND;
@@ -28,6 +29,8 @@ use crate::{Gateway, Instant, Saved};
 
 /// In one request.
 const MOST_NAMED: usize = 256;
+/// A host that asks beyond so many must ask again.
+const MOST_ASKERS: usize = 32;
 
 pub struct Overrides {
     me: NodeId,
@@ -48,6 +51,17 @@ pub struct Overrides {
     /// Since when it has known of a newer manifest or slice than the one in force, with none coming into force.
     lacking_since: Option<Instant>,
     news: News,
+    askers: Vec<Asker>,
+    /// When their answers were last worked out.
+    counted: Instant,
+}
+
+/// A host that has asked whether an override is in force, and has yet to have a settled answer.
+struct Asker {
+    host: NodeId,
+    headcount: Headcount,
+    since: Instant,
+    has_an_answer: bool,
 }
 
 /// What has come since the outputs and the hosts were last told.
@@ -99,6 +113,8 @@ impl Overrides {
             asked: None,
             lacking_since: None,
             news: News::Outputs,
+            askers: Vec::new(),
+            counted: Instant::LONG_AGO,
         }
     }
 
@@ -355,17 +371,44 @@ impl Gateway {
             return;
         };
         self.bound_outputs();
+        let mut asker = Asker { host: from, headcount, since: self.out.now, has_an_answer: false };
+        self.overrides.askers.retain(|it| (it.host, it.headcount) != (from, headcount));
+        if !self.answer(&mut asker) && self.overrides.askers.len() < MOST_ASKERS {
+            self.overrides.askers.push(asker);
+        }
+    }
+
+    /// Call it once the outputs have been written.
+    pub(crate) fn confirm_overrides(&mut self) {
+        if !self.overrides.askers.is_empty() && self.out.has_come(self.overrides.counted + REPEAT) {
+            let mut askers = std::mem::take(&mut self.overrides.askers);
+            askers.retain_mut(|it| self.out.now - it.since < Headcount::LENGTH && !self.answer(it));
+            (self.overrides.askers, self.overrides.counted) = (askers, self.out.now);
+        }
+    }
+
+    /// Sends the first answer that there is, and a settled one. True after that.
+    fn answer(&mut self, asker: &mut Asker) -> bool {
+        let Some(confirmation) = self.confirmation(asker.headcount.subject) else { return false };
+        let is_settled = confirmation.is_settled();
+        if !std::mem::replace(&mut asker.has_an_answer, true) || is_settled {
+            self.out.links.send(asker.host, Message::Headcount(HeadcountTalk::Gateway(asker.headcount, confirmation)));
+        }
+        is_settled
+    }
+
+    fn confirmation(&self, subject: Subject) -> Option<Confirmation> {
         let in_force = |it: &&Directive| match self.overrides.holdings.effect(it, &self.revocations) {
             Effect::None => false,
             Effect::UpperBound => it.piece.of.allowed.at_least.is_none(),
             Effect::BothBounds => true,
         };
-        let pieces = self.overrides.directives.pieces_of(headcount.subject).filter(in_force).map(|it| &it.piece);
+        let pieces = self.overrides.directives.pieces_of(subject).filter(in_force).map(|it| &it.piece);
         if pieces.clone().next().is_none()
             || !self.out.disk.has_synced(self.overrides.edition)
             || self.assignment.is_none()
         {
-            return;
+            return None;
         }
         let mut confirmation = Confirmation::default();
         for port in self.devices.outputs.ports().iter().filter(|port| port.is_leased()) {
@@ -383,7 +426,7 @@ impl Gateway {
             let forgotten = self.devices.outputs.forgotten().map(|it| format!("{}/{}", it.name, it.device.id).into());
             confirmation.others.extend(forgotten.map(|port| (port, Standing::Running)));
         }
-        self.out.links.send(from, Message::Headcount(HeadcountTalk::Gateway(headcount, confirmation)));
+        Some(confirmation)
     }
 
     /// Call it before anything is written.

@@ -1,6 +1,6 @@
 //! Asks the gateways whether a subject is in force, for an operator who is waiting. Nothing here runs while nobody is.
 //!
-//! Each level asks the first of those below it, and the next in turn while any gateway has not confirmed. Both ends of a link
+//! Each level asks the first of those below it, and the next in turn about the gateways that have not confirmed. Both ends of a link
 //! have the slices, so an answer need not name its gateways, and takes five bytes for each.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,8 +20,10 @@ use crate::{Action, Instant};
 /// How often news is passed up, and how often those that have not confirmed are asked again.
 const REPORT_GAP: Duration = Duration::from_millis(100);
 const ASK_GAP: Duration = Duration::from_millis(400);
-/// How long each depot or host is left to answer before the next is asked too.
+/// How long each depot or host is left to answer before the next is asked too. A gateway that has answered is asked again this seldom.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The turns are so many times as long for a gateway that has answered, and waits only for its equipment.
+const SLOWER: u32 = 3;
 const MOST_AT_ONCE: usize = 256;
 
 /// Whom a count asks: depots, hosts or gateways.
@@ -34,7 +36,11 @@ enum Level {
 
 /// Each goes by who asked for it. One board may be at every level.
 #[derive(Default)]
-pub struct Headcounts(BTreeMap<(Headcount, Level, NodeId), Count>);
+pub struct Headcounts {
+    counts: BTreeMap<(Headcount, Level, NodeId), Count>,
+    /// When each peer was last asked. Several depots may want the same of a host.
+    asked: BTreeMap<(Headcount, Level), BTreeMap<NodeId, Instant>>,
+}
 
 struct Count {
     began: Instant,
@@ -45,17 +51,13 @@ struct Count {
     news: BTreeSet<NodeId>,
     /// Whether the asker has asked again, and so may have missed a tally.
     is_asked_again: bool,
-    /// For [`Level::Sites`]: how many of each site's hosts the depot has come to.
-    turns_reached: u8,
+    /// For [`Level::Sites`]: the gateways that the depot last asked for.
+    wanted: BTreeSet<NodeId>,
     branches: BTreeMap<NodeId, Branch>,
 }
 
-#[derive(Default)]
-struct Branch {
-    /// Each with the branch's place among those that can answer for it.
-    gateways: BTreeMap<NodeId, u8>,
-    asked: Option<Instant>,
-}
+/// The gateways that one peer can answer for, each with its place among those that can.
+type Branch = BTreeMap<NodeId, u8>;
 
 fn digest<'a>(gateways: impl Iterator<Item = &'a NodeId>) -> u64 {
     gateways.fold(0, |sum, gateway| sum.wrapping_add(gateway.0))
@@ -63,7 +65,7 @@ fn digest<'a>(gateways: impl Iterator<Item = &'a NodeId>) -> u64 {
 
 impl Headcounts {
     pub fn begin(&mut self, headcount: Headcount, directives: &Directives, stock: &Stock, out: &Outside) {
-        self.open((headcount, Level::Grid, out.me), 0, directives, stock, out);
+        self.open((headcount, Level::Grid, out.me), Vec::new(), directives, stock, out);
     }
 
     pub fn hear(
@@ -77,12 +79,12 @@ impl Headcounts {
         let from = sender.id;
         match (talk, sender.is_gateway) {
             (HeadcountTalk::AskArea(it), false) if from == out.me || stock.sources.keepers().contains(&from) => {
-                self.open((it, Level::Area, from), 0, directives, stock, out);
+                self.open((it, Level::Area, from), Vec::new(), directives, stock, out);
             }
             // It may be a new keeper, which this controller's slice does not name yet.
             (HeadcountTalk::AskArea(_), false) => {}
-            (HeadcountTalk::AskSites(it, turns), false) => {
-                self.open((it, Level::Sites, from), turns, directives, stock, out)
+            (HeadcountTalk::AskSites(it, wanted), false) => {
+                self.open((it, Level::Sites, from), wanted, directives, stock, out)
             }
             (HeadcountTalk::Gateway(it, confirmation), true) => {
                 self.at(it, Level::Sites).for_each(|count| count.note(from, confirmation.clone()));
@@ -98,31 +100,41 @@ impl Headcounts {
     }
 
     fn at(&mut self, headcount: Headcount, level: Level) -> impl Iterator<Item = &mut Count> {
-        self.0.range_mut((headcount, level, NodeId(0))..=(headcount, level, NodeId(u64::MAX))).map(|(_, count)| count)
+        self.counts
+            .range_mut((headcount, level, NodeId(0))..=(headcount, level, NodeId(u64::MAX)))
+            .map(|(_, count)| count)
     }
 
     fn open(
         &mut self,
         key: (Headcount, Level, NodeId),
-        turns: u8,
+        wanted: Vec<NodeId>,
         directives: &Directives,
         stock: &Stock,
         out: &Outside,
     ) {
-        if let Some(count) = self.0.get_mut(&key) {
-            (count.is_asked_again, count.turns_reached) = (true, turns);
-        } else if self.0.len() < MOST_AT_ONCE {
-            let count = Count::new(branches(key, directives, stock, out.me), turns, out.now);
-            self.0.extend((!count.branches.is_empty()).then_some((key, count)));
+        if let Some(count) = self.counts.get_mut(&key) {
+            count.is_asked_again = true;
+            count.want(wanted);
+        } else if self.counts.len() < MOST_AT_ONCE {
+            let mut count = Count::new(branches(key, directives, stock, out.me), out.now);
+            count.want(wanted);
+            for (&gateway, known) in self.at(key.0, key.1).flat_map(|it| &it.confirmations) {
+                if let Some(confirmation) = known {
+                    count.note(gateway, confirmation.clone());
+                }
+            }
+            self.counts.extend((!count.branches.is_empty()).then_some((key, count)));
         }
     }
 
     pub fn advance(&mut self, directives: &Directives, out: &mut Outside) {
-        self.0.retain(|_, count| out.now - count.began < Headcount::LENGTH);
-        for (&(headcount, level, asker), count) in &mut self.0 {
+        self.counts.retain(|_, count| out.now - count.began < Headcount::LENGTH);
+        self.asked.retain(|&(it, level), _| self.counts.keys().any(|key| (key.0, key.1) == (it, level)));
+        for (&(headcount, level, asker), count) in &mut self.counts {
             if count.next_turn <= out.now {
                 count.next_turn = out.now + REPORT_GAP;
-                count.ask(headcount, level, directives, out);
+                count.ask((headcount, level), self.asked.entry((headcount, level)).or_default(), directives, out);
                 count.report(headcount, level, asker, out);
             }
             out.wake_by(count.next_turn);
@@ -168,7 +180,7 @@ fn branches(
                 .filter(|&(&node, _)| level != Level::Sites || node == me)
             {
                 let asked = if level == Level::Sites { gateway } else { node };
-                branches.entry(asked).or_default().gateways.insert(gateway, turn);
+                branches.entry(asked).or_default().insert(gateway, turn);
             }
         }
     }
@@ -176,10 +188,14 @@ fn branches(
 }
 
 impl Count {
-    fn new(branches: BTreeMap<NodeId, Branch>, turns_reached: u8, now: Instant) -> Count {
-        let confirmations = branches.values().flat_map(|it| it.gateways.keys()).map(|&it| (it, None)).collect();
-        let news = BTreeSet::new();
-        Count { began: now, next_turn: now, confirmations, news, is_asked_again: false, turns_reached, branches }
+    fn new(branches: BTreeMap<NodeId, Branch>, now: Instant) -> Count {
+        let confirmations = branches.values().flat_map(Branch::keys).map(|&it| (it, None)).collect();
+        let (news, wanted) = (BTreeSet::new(), BTreeSet::new());
+        Count { began: now, next_turn: now, confirmations, news, is_asked_again: false, wanted, branches }
+    }
+
+    fn want(&mut self, gateways: Vec<NodeId>) {
+        self.wanted = gateways.into_iter().filter(|it| self.confirmations.contains_key(it)).collect();
     }
 
     /// A settled confirmation is final, since several branches may bring the same gateway's, of different ages.
@@ -194,12 +210,10 @@ impl Count {
     }
 
     fn take(&mut self, from: NodeId, tally: &Tally) {
-        let Some(branch) = self.branches.get(&from).filter(|it| digest(it.gateways.keys()) == tally.list) else {
+        let Some(branch) = self.branches.get(&from).filter(|it| digest(it.keys()) == tally.list) else {
             return;
         };
-        for ((gateway, roll), place) in
-            Vec::from_iter(branch.gateways.keys().copied()).into_iter().zip(&tally.rolls).zip(0..)
-        {
+        for ((gateway, roll), place) in Vec::from_iter(branch.keys().copied()).into_iter().zip(&tally.rolls).zip(0..) {
             if let Some(ports) = *roll {
                 self.note(
                     gateway,
@@ -210,21 +224,35 @@ impl Count {
     }
 
     /// A branch that lacks a piece would answer for too few devices, so it is asked only once it has them all.
-    fn ask(&mut self, headcount: Headcount, level: Level, directives: &Directives, out: &mut Outside) {
-        let own_turns = 1 + ((out.now - self.began).as_millis() / PATIENCE.as_millis()) as u8;
-        let (turns, question) = match level {
-            Level::Grid => (own_turns, HeadcountTalk::AskArea(headcount)),
-            Level::Area => (own_turns, HeadcountTalk::AskSites(headcount, own_turns)),
-            Level::Sites => (self.turns_reached, HeadcountTalk::AskGateway(headcount)),
+    fn ask(
+        &self,
+        (headcount, level): (Headcount, Level),
+        asked: &mut BTreeMap<NodeId, Instant>,
+        directives: &Directives,
+        out: &mut Outside,
+    ) {
+        let (age, queueing) = (out.now - self.began, out.links.queueing());
+        let is_due = |gateway: &NodeId, place: u8| match &self.confirmations[gateway] {
+            Some(answer) if answer.is_settled() => false,
+            _ if level == Level::Sites => self.wanted.contains(gateway),
+            Some(_) => age >= PATIENCE * SLOWER * place.into(),
+            None => age >= PATIENCE * place.into(),
         };
-        let is_open = |gateway| self.confirmations[gateway].as_ref().is_none_or(|it| !it.is_settled());
-        for (&peer, Branch { gateways, asked }) in &mut self.branches {
-            if asked.is_none_or(|at| out.now - at >= ASK_GAP)
-                && gateways.iter().any(|(gateway, &turn)| turn < turns && is_open(gateway))
-                && !directives.owes(peer, headcount.subject)
-            {
-                *asked = Some(out.now);
-                out.links.send(peer, Message::Headcount(question.clone()));
+        for (&peer, branch) in &self.branches {
+            let has_answered = level == Level::Sites && self.confirmations[&peer].is_some();
+            let gap = if has_answered { PATIENCE } else { ASK_GAP } + queueing;
+            if asked.get(&peer).is_some_and(|&at| out.now - at < gap) || directives.owes(peer, headcount.subject) {
+                continue;
+            }
+            let mut due = branch.iter().filter(|&(it, &place)| is_due(it, place)).map(|(&it, _)| it).peekable();
+            if due.peek().is_some() {
+                let question = match level {
+                    Level::Grid => HeadcountTalk::AskArea(headcount),
+                    Level::Area => HeadcountTalk::AskSites(headcount, due.collect()),
+                    Level::Sites => HeadcountTalk::AskGateway(headcount),
+                };
+                asked.insert(peer, out.now);
+                out.links.send(peer, Message::Headcount(question));
             }
         }
     }

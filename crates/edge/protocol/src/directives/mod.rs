@@ -64,8 +64,9 @@ pub enum Checked {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HeadcountTalk {
     AskArea(Headcount),
-    /// A host is to ask the gateways of each site that has it among its first so many.
-    AskSites(Headcount, u8),
+    /// A host is to ask these gateways.
+    AskSites(Headcount, Vec<NodeId>),
+    /// It answers at once if it can, and again once its answer is settled.
     AskGateway(Headcount),
     Gateway(Headcount, Confirmation),
     Sites(Headcount, Tally),
