@@ -75,9 +75,11 @@ impl Gateway {
         }
     }
 
-    /// One that has no remit is still checking in.
-    pub(crate) fn acknowledge_the_assignment(&mut self, giver: NodeId) {
-        if let Some((own, remit)) = self.assignment.as_ref().zip(self.hosts.remit) {
+    /// If it is another than `before`. A gateway that has no remit is still checking in.
+    pub(crate) fn acknowledge_an_assignment(&mut self, before: Option<Revision>, giver: NodeId) {
+        if let Some((own, remit)) =
+            self.assignment.as_ref().filter(|own| Some(own.revision) > before).zip(self.hosts.remit)
+        {
             let taken = Taken::Assignment { revision: own.revision, remit: remit.revision };
             self.out.links.acknowledge(taken, giver, self.hosts.ids());
         }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use poletop_plan::manifest::{Summary, Version};
 use poletop_plan::{Assignment, Contact, NodeId, SiteId};
 use poletop_protocol::directives::catching_up::{ASKING_GAP, CatchingUp, Questions, Rows};
+use poletop_protocol::edge::{Post, Queue};
 
 use crate::Instant;
 use crate::grant::Grant;
@@ -238,7 +239,7 @@ impl Clearance {
         true
     }
 
-    /// A question that is repeated goes to every host.
+    /// A question that is repeated goes to every host. In a queue it goes to the first, and to one other in turn.
     pub fn advance(&mut self, hosts: &[Contact], out: &mut Outside) {
         self.wanted.take_if(|&mut (_, until)| until < out.now);
         let Some((first, _)) = self.wanted else {
@@ -255,7 +256,12 @@ impl Clearance {
         }
         let question = self.questions.ask(out.now);
         let others = hosts.iter().map(Contact::id).filter(|&host| self.repeats > 0 && host != first);
-        for host in std::iter::once(first).chain(others) {
+        let count = others.clone().count();
+        let (skipped, most) = match out.links.queue() {
+            Queue::None => (0, count),
+            _ => (self.repeats as usize % count.max(1), 1),
+        };
+        for host in std::iter::once(first).chain(others.skip(skipped).take(most)) {
             self.asked.insert(host);
             out.links.send(host, CatchingUp::Question(question).into());
         }

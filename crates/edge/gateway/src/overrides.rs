@@ -277,8 +277,8 @@ impl Overrides {
         let ids = Vec::from_iter(sound.chain(manifests.keys().copied()));
         manifests.into_values().for_each(|sealed| self.directives.add_manifest(sealed, None));
         self.directives.hosts = hosts.collect();
-        for host in self.directives.hosts.clone() {
-            ids.iter().for_each(|&id| self.directives.owe(host, id, LAST_TURN, now));
+        for (host, turn) in self.directives.hosts.clone().into_iter().zip(1..) {
+            ids.iter().for_each(|&id| self.directives.owe(host, id, LAST_TURN * turn, now));
         }
     }
 }
