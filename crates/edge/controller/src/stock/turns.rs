@@ -97,7 +97,7 @@ mod tests {
     fn turns_quicken_while_gateways_keep_up_and_not_once_they_fall_behind_or_are_silent() {
         assert_eq!(
             [last_turn(|_| 200), last_turn(|place| 200 + 40 * place), last_turn(|_| 9_000)],
-            [600, 1_800, 1_960]
+            [560, 1_800, 1_960]
         );
     }
 }

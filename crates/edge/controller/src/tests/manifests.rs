@@ -1,10 +1,11 @@
 //! What a controller does with manifests, and with the overrides that they end.
 
-use poletop_plan::directive::{Directive, FromTheField, Subject};
+use poletop_plan::directive::{Confirmation, Directive, FromTheField, Headcount, Subject};
+use poletop_plan::evidence::Standing;
 use poletop_plan::manifest::{Era, Manifest, Named, Position, SealedManifest};
 use poletop_plan::overrides::{Allowed, Cover, Override, Piece, Reach};
 use poletop_protocol::directives::catching_up::{CatchingUp, Rows};
-use poletop_protocol::directives::{DirectiveTalk, Given};
+use poletop_protocol::directives::{DirectiveTalk, Given, HeadcountTalk};
 use poletop_protocol::link::{Proof, Taken};
 
 use super::*;
@@ -178,4 +179,28 @@ fn a_twins_word_spares_a_gateway_an_offer_only_with_that_gateways_proof_of_that_
     assert!(!is_offered(proof_of));
     assert!(is_offered(|_, _| Proof::default()));
     assert!(is_offered(|victim, _| proof_of(victim, Taken::Directive(*Subject(2).pieces().start()))));
+}
+
+#[test]
+fn a_gateway_is_asked_to_confirm_only_if_it_is_wanted_once_for_all_who_ask_and_seldom_once_it_has_answered() {
+    let questions_in_two_seconds = |is_wanted: bool, answers: bool| {
+        let mut victim = Victim::new(false, 0);
+        let (piece, gateway) = (victim.crews(), victim.gateway());
+        let (place, headcount) = (victim.meet(gateway), Headcount { subject: piece.subject, number: 1 });
+        victim.say(gateway, give(Given::Piece(piece.seal(|text| text.into()))));
+        let mut told = Vec::new();
+        for depot in victim.slice.label.hosts.clone().into_iter().skip(1) {
+            let wanted = Vec::from_iter(is_wanted.then_some(gateway));
+            victim.say(depot, Message::Headcount(HeadcountTalk::AskSites(headcount, wanted)));
+            told.extend(victim.told(place));
+        }
+        if answers {
+            let answer = Confirmation { others: vec![("limit/b".into(), Standing::Unknown)], ..Default::default() };
+            victim.say(gateway, Message::Headcount(HeadcountTalk::Gateway(headcount, answer)));
+        }
+        victim.wait(PATIENCE);
+        told.into_iter().chain(victim.told(place)).filter(|it| matches!(it, Message::Headcount(_))).count()
+    };
+    let cases = [(false, false), (true, false), (true, true)];
+    assert_eq!(cases.map(|(is_wanted, answers)| questions_in_two_seconds(is_wanted, answers)), [0, 5, 2]);
 }

@@ -627,6 +627,21 @@ fn it_is_confirmed_only_once_the_disk_and_the_equipment_have_it() {
 }
 
 #[test]
+fn a_host_that_has_asked_is_told_once_more_when_the_equipment_confirms() {
+    let mut rig = long_limited_to(5.0);
+    rig.takes_writes = false;
+    rig.impose(at_most(0.0));
+    assert_eq!(rig.confirmation(), Some((0, 1)));
+    let (device, limit) = (rig.last().device.clone(), rig.last().output.clone());
+    let told = [Number::ONE, Number::ZERO, Number::ZERO].map(|value| {
+        rig.gateway.handle_evidence(&device, &limit, Evidence::seen(0, value));
+        rig.wait(ms(300));
+        rig.hosts[0].confirmation.take().map(|it| it.others.len())
+    });
+    assert_eq!(told, [None, Some(0), None]);
+}
+
+#[test]
 fn a_device_that_another_override_keeps_out_of_its_bounds_does_not_confirm_it() {
     let mut rig = long_limited_to(5.0);
     rig.impose(piece(1, (Some(3.0), None), "i"));
