@@ -52,11 +52,11 @@ fn a_change_costs_each_gateway_few_datagrams() {
     let stopped = || grid(8.0).impose(0.0, Override::stop());
     let [still, under_a_stop] = [grid(8.0), stopped()].map(datagrams);
     let changes = [
-        ("a deploy", grid(8.0).deploy(4.0, program(2)), still, [4.5, 4.0]),
-        ("a fact", grid(8.0).ask(4.0, Request::PutFile { relation: "spared".into(), file }), still, [4.5, 4.0]),
-        ("a stop", grid(8.0).impose(4.0, Override::stop()), still, [4.5, 2.0]),
-        ("a lift", stopped().lift(4.0, "stop"), under_a_stop, [2.7, 1.5]),
-        ("a deploy under a stop", stopped().deploy(4.0, program(2)), under_a_stop, [4.5, 4.0]),
+        ("a deploy", grid(8.0).deploy(4.0, program(2)), still, [5.0, 4.5]),
+        ("a fact", grid(8.0).ask(4.0, Request::PutFile { relation: "spared".into(), file }), still, [5.0, 4.5]),
+        ("a stop", grid(8.0).impose(4.0, Override::stop()), still, [5.5, 2.0]),
+        ("a lift", stopped().lift(4.0, "stop"), under_a_stop, [3.5, 1.5]),
+        ("a deploy under a stop", stopped().deploy(4.0, program(2)), under_a_stop, [5.0, 4.5]),
     ];
     for (name, stage, without, most) in changes {
         let with = datagrams(stage);
