@@ -54,7 +54,8 @@ Mirrors could have carried that, but a substation controller need not be a host,
 
 A tester then killed all three substation controllers, which control must outlast. Two poles of four hosts were no majority, so one dead gateway kept its feeder in fail-safe for good. Half of the hosts now do, while most of the other children answer.
 
-A substation controller needs no witness. It could be the island, but it is also what outlasts a blackout, and then it is alone with the gateways that are left.
+At first a substation controller needed no witness, since it is what outlasts a blackout. But [it can be the island](bugs/an-island-of-one-substation-controller-lifts-a-living-sensors-cut.md), so it now needs a twin, a keeper, another substation controller, or most of the other children.
+My first try had it ask as a pole does, for most of the hosts and at its second call. Seven simulated tests of timing then failed, so it asks only if it has heard nobody for half a second.
 
 ## Trips, while a gateway counts as alive
 

@@ -6,6 +6,8 @@
 
 **Cause,** by that engineer's account. A substation controller may give gateways up on its own word (`crates/edge/protocol/src/host/witnesses.rs`).
 
-**Fix.** Open.
+**Fix.** Its own word counts as half of the hosts do: only while most of the other children answer. Otherwise it must hear a twin, a keeper or another substation controller.
+
+**Cost.** One that is cut off from all controllers, and has lost most of a site's gateways, loosens nothing for want of them.
 
 **Test.** The story [`an_island_of_one_substation_controller_lifts_a_living_sensors_cut`](../../testbed/checks/bugs/tests/core/an_island_of_one_substation_controller_lifts_a_living_sensors_cut.py).

@@ -63,6 +63,8 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
         is_gateway,
     };
     let hosts = slice.label.hosts.iter().copied();
+    let depots = &slice.label.depots;
+    let keepers = slice.keepers.iter().filter(|it| depots.contains(&me) && !depots.contains(it));
     Family {
         timing: part.timing,
         part: Channel { tree: part.tree, child: part.position },
@@ -70,7 +72,7 @@ pub fn family(part: &Part, slice: &Slice, me: NodeId) -> Family {
         me,
         twins: hosts.clone().filter(|&host| host != me).collect(),
         rank: hosts.take_while(|&host| host != me).count(),
-        depots: slice.label.depots.clone(),
+        depots: depots.iter().chain(keepers).copied().filter(|&it| it != me).collect(),
         children: below.map(member).collect(),
     }
 }

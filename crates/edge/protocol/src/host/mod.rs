@@ -65,7 +65,7 @@ pub struct Family {
     /// Its other hosts, best first, and how many of them are better than this one.
     pub twins: Vec<NodeId>,
     pub rank: usize,
-    /// The substation controllers of its area.
+    /// The other substation controllers of its area. One of those has the keepers too.
     pub depots: Vec<NodeId>,
     /// By *place*: the parts below come first, and then the gateways.
     pub children: Vec<Member>,
