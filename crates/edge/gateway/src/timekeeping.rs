@@ -46,13 +46,16 @@ impl Gateway {
         let has_leapt = |host| {
             links.refused(host).is_some_and(|at| now - at < 2 * PATIENCE) && links.rise_of(host, now - TICK) >= PATIENCE
         };
-        let has_leapt = now - time.lost_before >= PATIENCE && self.hosts.ids().any(has_leapt);
+        let has_leapt = now - time.lost_before >= PATIENCE && self.hosts.ids().any(has_leapt)
+            || links.lost_across_restarts(|peer| self.hosts.may_ask(peer), time.lost_before) >= PATIENCE;
         if self.out.links.take_witness_of_lost_time().is_some_and(|peer| self.hosts.may_ask(peer)) || has_leapt {
             self.allow_for_lost_time();
         }
         let Timekeeping { lost_before, aged: (from, aged), .. } = &mut self.out.time;
         if now - *lost_before < PATIENCE {
-            let lost = self.hosts.ids().map(|host| self.out.links.rise_of(host, *from)).fold(*aged, Duration::max);
+            let known =
+                self.out.links.lost_across_restarts(|peer| self.hosts.may_ask(peer), Instant::LONG_AGO).max(*aged);
+            let lost = self.hosts.ids().map(|host| self.out.links.rise_of(host, *from)).fold(known, Duration::max);
             self.devices.sensors.age_slow_samples(*from + PATIENCE / 2, lost - std::mem::replace(aged, lost));
         }
         // A controller pings a gateway only when it has lost time, or a peer has told it so, which may be lying.

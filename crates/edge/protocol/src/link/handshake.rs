@@ -7,11 +7,13 @@ use poletop_plan::{NodeId, Snug};
 
 use super::clock::PeerClock;
 use super::header::{CHALLENGE, HELLO, Index, PROVEN_HELLO, SHORT_INDEXES, WELCOME, index_of};
+use super::lost_time::Restart;
 use super::security::{Agreed, Handshake, Token};
 use super::session::Session;
 use super::{Connection, Datagram, Event, Links, Route};
 use crate::budget::Budget;
 use crate::message::encode;
+use crate::timing::PATIENCE;
 use crate::{Instant, Message};
 
 /// A `HELLO` is repeated after this long, and then less and less often.
@@ -40,12 +42,15 @@ pub struct Dial {
     was_challenged: bool,
 }
 
+/// What a peer's clock read, and for how long it had then been running.
+type TheirTime = (Instant, Duration);
+
 /// A call that we have answered.
 pub struct Unproven {
     pub session: Session,
     peer: NodeId,
     is_gateway: bool,
-    clock: Instant,
+    time: TheirTime,
     /// It was admitted from the reserve, so the others make way first.
     has_a_place: bool,
     /// The `welcome` is sent again only if all of this comes again, so that a short packet cannot draw a long one.
@@ -56,7 +61,7 @@ pub struct Unproven {
 impl Links {
     /// What each end tells the other in the handshake.
     fn introduction(&self) -> Vec<u8> {
-        encode(&(self.boot, self.now))
+        encode(&(self.boot, self.now, (self.now - self.started).as_secs()))
     }
 
     /// It fits a short header, unless most of those are taken.
@@ -140,7 +145,7 @@ impl Links {
         if self.peers.get(&peer).is_some_and(|peer| !peer.ration.admits_session(self.now)) {
             return self.counters.excessive += 1;
         }
-        let Some((session, clock)) = self.admit(agreed, ours, theirs) else { return };
+        let Some((session, time)) = self.admit(agreed, ours, theirs) else { return };
         let welcome = [&[WELCOME][..], &theirs, &ours, &second].concat();
         self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: welcome.clone() });
         if self.unproven.len() == MOST_UNPROVEN {
@@ -151,7 +156,7 @@ impl Links {
             session,
             peer,
             is_gateway,
-            clock,
+            time,
             has_a_place,
             hello: first.to_vec(),
             welcome,
@@ -173,44 +178,60 @@ impl Links {
         self.peer(id).dial = None;
         self.owners.remove(&ours);
         let is_gateway = agreed.is_gateway;
-        if let Some((session, clock)) = self.admit(agreed, ours, theirs) {
-            let mut clock = PeerClock::new(self.now, clock);
+        if let Some((session, time)) = self.admit(agreed, ours, theirs) {
+            let mut clock = PeerClock::new(self.now, time.0);
             // It may be the welcome to an earlier hello. An idle session would take that delay for its round trip for minutes.
             clock.is_lag_told = was_repeated;
-            self.install(id, is_gateway, session, clock, origin);
+            self.install(id, is_gateway, session, (clock, time), origin);
             // The peer believes in the session only once it has had data.
             self.send(id, Message::Pong);
         }
     }
 
     /// The session and the peer's clock, unless the peer is shut out.
-    fn admit(&mut self, agreed: Agreed, ours: Index, theirs: Index) -> Option<(Session, Instant)> {
+    fn admit(&mut self, agreed: Agreed, ours: Index, theirs: Index) -> Option<(Session, TheirTime)> {
         if self.bars(agreed.peer, agreed.key_generation) || agreed.peer == self.me {
             self.counters.revoked += 1;
             return None;
         }
-        let (boot, clock) = postcard::from_bytes(&agreed.payload).ok()?;
-        Some((Session::new(ours, theirs, boot, self.now, agreed), clock))
+        let (boot, clock, up_s) = postcard::from_bytes(&agreed.payload).ok()?;
+        Some((
+            Session::new(ours, theirs, boot, self.now, agreed),
+            (clock, Duration::from_secs(u64::min(up_s, u32::MAX.into()))),
+        ))
     }
 
     /// The caller has used its keys.
     pub(super) fn believe(&mut self, call: Unproven, origin: SocketAddr) -> Option<NodeId> {
-        let Unproven { session, peer, is_gateway, clock, .. } = call;
-        let clock = PeerClock::new(session.opened, clock);
+        let Unproven { session, peer, is_gateway, time, .. } = call;
+        let clock = PeerClock::new(session.opened, time.0);
         self.peers.entry(peer).or_default().ration.charge_for_session(self.now);
         (!self.bars(peer, session.key_generation)).then(|| {
-            self.install(peer, is_gateway, session, clock, origin);
+            self.install(peer, is_gateway, session, (clock, time), origin);
             peer
         })
     }
 
     /// Makes the session the one that we send on. If it is with another start of the peer, all the others end.
-    fn install(&mut self, id: NodeId, is_gateway: bool, session: Session, clock: PeerClock, origin: SocketAddr) {
+    fn install(
+        &mut self,
+        id: NodeId,
+        is_gateway: bool,
+        session: Session,
+        (clock, (reading, uptime)): (PeerClock, TheirTime),
+        origin: SocketAddr,
+    ) {
         self.owners.insert(session.ours, id);
         self.counters.connected += 1;
         let peer = self.peers.entry(id).or_default();
         let ended = peer.connection.take_if(|connection| connection.boot() != session.boot);
         let is_new_start = peer.connection.is_none();
+        if let Some(ended) = ended.as_ref().filter(|it| !it.is_gateway && it.dated > Instant::LONG_AGO) {
+            let unseen = uptime.saturating_sub(self.now - ended.dated);
+            let gain = ended.clock.gain_of(reading, self.now);
+            self.restarts.retain(|it| it.peer != id && self.now - it.met < PATIENCE);
+            self.restarts.push(Restart { peer: id, last_heard: ended.heard, met: self.now, unseen, gain });
+        }
         let connection =
             peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
         connection.sessions.make_room(1);

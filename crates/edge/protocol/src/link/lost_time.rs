@@ -13,7 +13,28 @@ use crate::timing::{PATIENCE, TICK};
 
 const MOST_LEAPERS: usize = 8;
 
+/// A controller's new start, which knows nothing of our clock and so can contradict nothing.
+pub struct Restart {
+    pub peer: NodeId,
+    /// When its last start was heard, and when this one was met.
+    pub last_heard: Instant,
+    pub met: Instant,
+    /// How much longer it has been running than our clock leaves room for.
+    pub unseen: Duration,
+    /// How far its clock is ahead of its last start's. That means nothing if its board has restarted too.
+    pub gain: Duration,
+}
+
 impl Links {
+    /// What our clock has lost, by those of these peers that were `last_heard` after some time and have just been met in a new start.
+    /// Clocks that have begun afresh do not agree on a gain.
+    pub fn lost_across_restarts(&self, is_trusted: impl Fn(NodeId) -> bool, last_heard: Instant) -> Duration {
+        let is_recent = |it: &&Restart| it.last_heard > last_heard && self.now - it.met < PATIENCE;
+        let all = || self.restarts.iter().filter(is_recent).filter(|it| is_trusted(it.peer));
+        let is_agreed = |one: &Restart| all().any(|it| it.peer != one.peer && it.gain.abs_diff(one.gain) < PATIENCE);
+        all().map(|it| if is_agreed(it) { it.gain.max(it.unseen) } else { it.unseen }).max().unwrap_or_default()
+    }
+
     /// From now on, frames may be as old as this.
     pub fn date_frames_for(&mut self, lease: Duration) {
         self.lease = self.lease.max(lease);
