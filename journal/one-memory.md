@@ -33,4 +33,4 @@ None of the others was built.
 ## What cannot be told apart
 
 **A release with the holder's hosts out of reach.** In one run the area was cut off, the latch tripped, and the gateway died. In the other it did not trip. The keepers have heard the same in both.
-To refuse would leave a device whose area has been destroyed with no writer for good, so the administrator's word stands, and the manual says to bring the hosts back first.
+At first the administrator's word stood, since to refuse would leave a device whose area has been destroyed with no writer for good. It is now [refused](bugs/a-release-while-its-hosts-are-away-loses-a-trip.md), and a revocation is the way out.

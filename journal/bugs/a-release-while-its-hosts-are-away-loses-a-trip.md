@@ -6,6 +6,8 @@
 
 **Cause,** by that engineer's account. The keepers hand on their own row, which is older than the hosts' ([one memory](../one-memory.md)).
 
-**Fix.** Open.
+**Fix.** Under a program with states, a release is refused unless some controller has shown the holder's record, or every area is in reach. A gateway that has never had a trip may have no record, which is why the second is needed.
+
+**Cost.** If the hosts are gone for good, the gateway must be revoked, which now keeps the keepers' rows.
 
 **Test.** The story [`a_release_while_its_hosts_are_away_loses_a_trip`](../../testbed/checks/bugs/tests/core/a_release_while_its_hosts_are_away_loses_a_trip.py).

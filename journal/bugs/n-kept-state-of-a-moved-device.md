@@ -32,4 +32,4 @@ earlier build cannot read these.
 **Test.** `a_kept_state_outlasts_a_move_to_another_gateway` in the simulator,
 `a_kept_state_is_handed_over…` and `a_kept_state_is_missing_until…` in the gateway, and `kept_states_go_from_the_holder_to_the_next_gateway`
 in the keeper. The later fixes have `kept_states_move_however_long_their_rows_are`, `a_holder_hands_over_thousands_of_kept_states`,
-`a_device_whose_gateway_was_revoked_begins_from_its_starts`, and three more tests in the gateway's `rules/moves.rs`. The first cases now pass.
+and three more tests in the gateway's `rules/moves.rs`. The first cases now pass.

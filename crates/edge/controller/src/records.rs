@@ -8,6 +8,7 @@ use poletop_plan::directive::FromTheField;
 use poletop_protocol::Message;
 use poletop_protocol::link::Sender;
 use poletop_protocol::record::{Kept, Name, Record, RecordTalk, contents};
+use poletop_protocol::timing::RETRY;
 
 use crate::{Action, Controller};
 
@@ -55,6 +56,20 @@ impl Controller {
         }
     }
 
+    /// A gateway that has never had a trip may have no record. That is known once every area is in reach.
+    pub(crate) fn ask_for_records(&mut self, gateways: Vec<NodeId>) {
+        let Controller { stock, out, .. } = self;
+        let wanted = Message::Record(RecordTalk::Wanted { gateways: gateways.clone(), is_to_pass_on: true });
+        for depot in stock.all_depots() {
+            out.links.send(depot, wanted.clone());
+            out.links.send(depot, Message::Ping);
+        }
+        if stock.reaches_every_site(|depot| depot == out.me || out.links.heard(depot) > Some(out.now - RETRY)) {
+            let none = |gateway| Action::FromTheField(FromTheField::Remembered(gateway, Vec::new()));
+            out.actions.extend(gateways.into_iter().map(none));
+        }
+    }
+
     fn show_records(&mut self, gateways: Vec<NodeId>, is_to_pass_on: bool) {
         let Controller { records, stock, out, .. } = self;
         for gateway in BTreeSet::from_iter(&gateways) {
@@ -73,7 +88,7 @@ impl Controller {
     }
 
     fn open_for_the_keeper(&mut self, from: NodeId, gateway: NodeId, record: &Record) {
-        if !contents::has_more_than_hosts(record) || !self.out.links.may_show_a_seal(from) {
+        if *record == Record::default() || !self.out.links.may_show_a_seal(from) {
             return;
         }
         match contents::open(record, &*self.check_seal) {

@@ -14,7 +14,6 @@ use std::time::Duration;
 use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPermits, in_batches};
 use poletop_plan::{NodeId, Revision};
 use poletop_protocol::message::{CheckIn, Message};
-use poletop_protocol::record::RecordTalk;
 
 pub use self::window::Window;
 use crate::outside::Outside;
@@ -142,10 +141,7 @@ impl Controller {
             ForGateways::Recall(stop) => self.carrier.recall(stop),
             ForGateways::Bundles(all) => self.courier.publish(all, &self.stock, &self.out),
             ForGateways::Headcount(headcount) => self.carrier.begin_headcount(headcount, &self.stock, &self.out),
-            ForGateways::Recollect(gateways) => {
-                let wanted = Message::Record(RecordTalk::Wanted { gateways, is_to_pass_on: true });
-                self.stock.all_depots().into_iter().for_each(|to| links.send(to, wanted.clone()));
-            }
+            ForGateways::Recollect(gateways) => self.ask_for_records(gateways),
             ForGateways::Summons(holders) => {
                 self.stock.all_depots().into_iter().for_each(|to| links.send(to, Message::Summons(holders.clone())));
             }

@@ -113,7 +113,8 @@ impl Keeper {
                 let free = devices
                     .iter()
                     .filter(|&it| it != Change::ALL_ABSENT)
-                    .find(|name| !held.contains(*name) && !is_absent(NodeId::of(name)))?;
+                    .find(|name| !held.contains(*name) && !is_absent(NodeId::of(name)));
+                let Some(free) = free else { return self.objection_to_releasing(request, devices) };
                 Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
             }
             Change::SendCommand { device, output } | Change::DismissCommand { device, output }

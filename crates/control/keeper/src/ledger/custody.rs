@@ -191,14 +191,14 @@ impl Custody {
         let open = commands.filter(|it| it.later == Later::OnDiskOf(NodeId::of(&hold.gateway)));
         open.for_each(|command| command.amend(|it| it.later = Later::None));
         self.note_rows(word.states.iter().filter(|row| row.device == device), drops);
-        self.free(device, hold);
+        self.free(device, hold.revision);
     }
 
-    /// Its holder owes it nothing more.
-    fn free(&mut self, device: DeviceName, hold: &Hold) {
+    /// The gateway that lost it by this revision owes it nothing more.
+    fn free(&mut self, device: DeviceName, moved: Revision) {
         let mut rows = self.states.remove(&device).unwrap_or_default();
         rows.retain(|row| Memo::Owed.of(row).is_none());
-        rows.iter_mut().for_each(|row| row.stamp.note_move(hold.revision));
+        rows.iter_mut().for_each(|row| row.stamp.note_move(moved));
         self.states.extend((!rows.is_empty()).then(|| (device.clone(), rows)));
         self.unclaimed.insert(device);
     }
@@ -209,7 +209,7 @@ impl Custody {
             Vec::from_iter(self.holds.extract_if(.., |device, _| devices.contains(&device.to_string())))
         {
             self.states.get_mut(&device).into_iter().flatten().for_each(|row| row.stamp.fence(self.series, number));
-            self.free(device, &hold);
+            self.free(device, hold.revision);
         }
         self.roll_call.release(devices);
     }
@@ -246,10 +246,9 @@ impl Custody {
         for command in said.flat_map(|(_, commands)| commands) {
             command.amend(|it| (it.in_force, it.later) = (None, Later::Lost));
         }
-        // Nor are its rows believed.
-        for (device, _) in self.holds.extract_if(.., |_, hold| *hold.gateway == *gateway) {
-            self.states.remove(&device);
-            self.unclaimed.insert(device);
+        // Its rows stay. To forget them would lift every trip, which is the worst that a thief could have done to one.
+        for (device, hold) in Vec::from_iter(self.holds.extract_if(.., |_, hold| *hold.gateway == *gateway)) {
+            self.free(device, hold.revision);
         }
     }
 
@@ -261,8 +260,7 @@ impl Custody {
                 self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since, revision });
             } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
                 // As when a holder is revoked.
-                self.states.remove(device);
-                self.unclaimed.insert(device.clone());
+                self.free(device.clone(), revision);
             }
         }
     }

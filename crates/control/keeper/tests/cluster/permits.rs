@@ -297,7 +297,7 @@ fn latch_at(x: Number) -> Vec<(String, Number)> {
 }
 
 #[test]
-fn a_device_whose_gateway_was_revoked_begins_from_its_starts() {
+fn a_device_whose_gateway_was_revoked_keeps_its_rows() {
     let (mut cluster, _) = moved();
     let let_go = LetGo {
         number: cluster.permit(OLD).number,
@@ -309,7 +309,7 @@ fn a_device_whose_gateway_was_revoked_begins_from_its_starts() {
     assert!(cluster.may_write(NEW));
     cluster.save(Change::Revoke { controller: NEW.into() });
     cluster.save(move_to(GATEWAYS[2]));
-    assert_eq!(cluster.permit(GATEWAYS[2]).states, [], "it has the rows of an earlier move");
+    assert_eq!(latches(cluster.permit(GATEWAYS[2])), latch_at(Number::ONE));
 }
 
 #[test]
@@ -424,11 +424,26 @@ fn a_release_waits_for_what_the_holders_hosts_remember() {
                 .iter()
                 .any(|it| matches!(it, ForGateways::Recollect(all) if *all == [NodeId::of(OLD)]))
         );
-        cluster.boards[leader].keeper.as_mut().unwrap().handle_remembered(NodeId::of(gateway), vec![tripped]);
+        let keeper = cluster.boards[leader].keeper.as_mut().unwrap();
+        keeper.handle_remembered(NodeId::of(OLD), Vec::new());
+        keeper.handle_remembered(NodeId::of(gateway), vec![tripped]);
         cluster.run_for(seconds(2));
         assert!(cluster.may_write(NEW));
         assert_eq!(latches(cluster.permit(NEW)), remembered);
     }
+}
+
+#[test]
+fn a_release_is_refused_while_nothing_is_heard_of_the_holders_record() {
+    let mut cluster = Cluster::of(3);
+    let latch =
+        "state latch(inverter; x: 0..1 starts 0) at inverter kept.\nnext latch(I, 1) if power(I, P, _), P > 9.\n";
+    cluster.save(deploy("latch.rules", &format!("{CURTAIL}{latch}")));
+    cluster.permit(OLD);
+    cluster.save(move_to(NEW));
+    cluster.assert_refuses(Change::Release { devices: vec!["inverter/f1i1".into()] }, "do not answer");
+    cluster.save(Change::Revoke { controller: OLD.into() });
+    assert!(cluster.may_write(NEW));
 }
 
 #[test]

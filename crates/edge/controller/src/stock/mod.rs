@@ -395,6 +395,11 @@ impl Stock {
         self.published.values().flat_map(|slice| first_stops(&slice.label)).copied().collect()
     }
 
+    /// Whether each site has one of those that passes this test.
+    pub fn reaches_every_site(&self, is_heard: impl Fn(NodeId) -> bool) -> bool {
+        self.published.values().all(|slice| first_stops(&slice.label).iter().any(|&depot| is_heard(depot)))
+    }
+
     pub fn published_to(&self, keeper: NodeId) -> impl Iterator<Item = &SealedSlice> {
         self.published_for.get(&keeper).into_iter().flatten().map(|site| &self.published[site])
     }

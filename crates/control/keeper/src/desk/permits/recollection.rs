@@ -10,6 +10,7 @@ use poletop_plan::permit::{ForGateways, in_batches};
 
 use super::summons::SUMMONS_BYTES;
 use crate::ledger::Step;
+use crate::text::printable;
 use crate::{Change, Keeper, Request};
 
 /// A release waits this long. Nobody can tell how many hosts are yet to answer, since the holder may have had several sites.
@@ -21,6 +22,8 @@ pub struct Recollection {
     /// When the hosts were first asked, for each request that waits.
     began: BTreeMap<String, Instant>,
     asked: Option<Instant>,
+    /// When there was last word of each holder's record, if only that there is none.
+    heard: BTreeMap<NodeId, Instant>,
 }
 
 impl Keeper {
@@ -32,8 +35,21 @@ impl Keeper {
             && began.is_none_or(|&began| self.now - began < PATIENCE)
     }
 
+    /// The hosts of these devices' holders have had their time.
+    pub(crate) fn objection_to_releasing(&self, request: &Request, devices: &[String]) -> Option<String> {
+        let Recollection { began, heard, .. } = &self.desk.permits.office.recollection;
+        let began = began.get(&request.id)?;
+        let mut holds = self.ahead().custody.holds().filter(|(device, _)| devices.contains(&device.to_string()));
+        let (device, hold) = holds.find(|(_, hold)| heard.get(&NodeId::of(&hold.gateway)) < Some(began))?;
+        let gateway = printable(&hold.gateway);
+        Some(format!(
+            "the hosts of {gateway} do not answer, and only they may know that {device} has tripped. Bring them back first. \
+             If they are gone for good, `poletop revoke {gateway}` frees its devices with the states that the keepers have"
+        ))
+    }
+
     pub(super) fn ask_for_records(&mut self) -> bool {
-        let Recollection { began, asked } = &self.desk.permits.office.recollection;
+        let Recollection { began, asked, .. } = &self.desk.permits.office.recollection;
         let waiting = self.desk.requests.waiting.iter().map(|(_, request)| request);
         if self.is_within(*asked, GAP) || !waiting.clone().any(|request| self.awaits_records(request)) {
             return false;
@@ -47,7 +63,9 @@ impl Keeper {
         }
         let holds = self.ahead().custody.holds().filter(|(device, _)| named.contains(&device.to_string()));
         let holders = BTreeSet::from_iter(holds.map(|(_, hold)| NodeId::of(&hold.gateway)));
-        self.desk.permits.office.recollection = Recollection { began: since, asked: Some(self.now) };
+        let Recollection { began, asked, heard } = &mut self.desk.permits.office.recollection;
+        heard.retain(|holder, _| holders.contains(holder));
+        (*began, *asked) = (since, Some(self.now));
         for holders in in_batches(holders, SUMMONS_BYTES) {
             self.send_to_gateways(ForGateways::Recollect(holders));
         }
@@ -59,6 +77,7 @@ impl Keeper {
         if !self.is_in_office() || !self.is_within(self.desk.permits.office.recollection.asked, PATIENCE) {
             return;
         }
+        self.desk.permits.office.recollection.heard.insert(gateway, self.now);
         let (custody, drops) = (&self.ahead().custody, &self.ahead().content.dropped_states);
         rows.retain(|row| {
             let copy = custody.states_of(&row.device, drops).find(|copy| copy.name == row.name);
