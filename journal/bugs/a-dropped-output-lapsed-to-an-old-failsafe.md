@@ -8,6 +8,6 @@
 
 **Fix.** If the running lease has another fail-safe, it waits only while its claim lasts. Without that condition the gateway wrote every dropped output once more, which a test of the gateway caught.
 
-**What is left.** The scenario shows again on the draws of later builds, in the same way: the lease lapses to 3, and 2 is written in that instant. The claim and the lease end together there, so the write would have to come before the claim's end. That is untried.
+The scenario showed again on later draws, where the lease ended before the claim. The write now comes 2 ms before whichever ends first, as does any fail-safe that takes the place of a lapse.
 
 **Test.** The scenario `a_dropped_output_lapses_to_a_failsafe_that_its_timer_no_longer_gives`.

@@ -6,6 +6,8 @@
 
 **Cause,** by that engineer's account. A row does not say when it last jumped, so a start takes every earlier report for one that has acted.
 
-**Fix.** Open.
+**Fix.** A state that could depend on a slow meter has [a memo](../memos.md) of when it last jumped, which is saved with that jump. Any later report may act.
+
+**Cost.** One more row for each such state. With no trusted calendar, a report from during a reboot of the board still waits for the next.
 
 **Test.** The story [`a_latch_that_was_once_reset_misses_a_report_from_during_a_restart`](../../testbed/checks/bugs/tests/equipment/a_latch_that_was_once_reset_misses_a_report_from_during_a_restart.py).

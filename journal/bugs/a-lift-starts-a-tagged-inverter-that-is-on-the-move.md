@@ -6,6 +6,8 @@
 
 **Cause,** by reading. What is saved after a move goes only to the new gateway, but the lift goes to both. `Lifted::is_needed` (`crates/edge/gateway/src/lifts.rs`) does not wait for a device that is leaving, and `Port::let_go` (`outputs/rights.rs`) then writes the fail-safe of the last assignment, with no bound.
 
-**Fix.** Open. A device that leaves could keep the bounds that it had until it has been let go.
+**Fix.** No lift frees an output that has left its gateway's assignment. It keeps its stop and its upper bounds, and so does the fail-safe that the disk lists for it.
+
+**Cost.** Such a device stays stopped until its new gateway writes. One that has left the grid under a stop stays so. A device that leaves could keep the bounds that it had until it has been let go.
 
 **Test.** The story `a_lift_starts_a_tagged_inverter_that_is_on_the_move`, in `testbed/checks/bugs`.

@@ -6,6 +6,8 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** What it had before the stop is known only to the old gateway (`crates/edge/gateway/src/outputs/unclaimed.rs`, since e26b3409). The new one reads the 0 of the stop back, and takes that for its own limit.
 
-**Fix.** Open.
+**Fix.** What it had is [a memo](../memos.md), which moves with the device, and wins over what the new gateway's driver finds.
+
+**Cost.** An override costs one patch to each host and one word to the keepers, at each gateway that has such a device, and so does its lift.
 
 **Story.** [`a_move_under_a_stop_leaves_an_unclaimed_inverter_stopped_for_good`](../../testbed/checks/bugs/tests/teams/a_move_under_a_stop_leaves_an_unclaimed_inverter_stopped_for_good.py)

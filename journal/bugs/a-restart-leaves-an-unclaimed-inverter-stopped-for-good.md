@@ -8,6 +8,8 @@
 
 **Fix.** [One rule](../unclaimed-devices.md): a device that no program has claimed is moved only by an override, and then goes back to what it had. The disk lists that value until the driver has evidence that the equipment has taken it.
 
-**Cost.** It is not cured for a gateway that loses its disk between the stop and that write. The inverter then stays stopped, since nothing tells that 0 from its installer's. The open story `an_empty_disk_leaves_an_unclaimed_inverter_stopped_for_good` shows that.
+That did not cure a gateway that lost its disk between the stop and that write, so the value is now [a memo](../memos.md) too. The story `an_empty_disk_leaves_an_unclaimed_inverter_stopped_for_good` shows that.
+
+**Cost.** One row for each such device.
 
 **Test.** The story [`a_restart_leaves_an_unclaimed_inverter_stopped_for_good`](../../testbed/checks/bugs/tests/teams/a_restart_leaves_an_unclaimed_inverter_stopped_for_good.py). And `an_unclaimed_limit_is_only_lowered_and_then_gets_what_it_had_through_any_restart`.

@@ -6,6 +6,8 @@
 
 **Cause,** by that engineer's account. Only the gateway's disk has the bounds that the stop had when it was given.
 
-**Fix.** Open.
+**Fix.** The bounds that a gateway keeps against its plan are [a memo](../memos.md), in place of a field of its disk.
+
+**Cost.** None until a deploy slips past a stop.
 
 **Test.** The story [`an_empty_disk_follows_a_deploy_that_slipped_past_a_stop`](../../testbed/checks/bugs/tests/storm/an_empty_disk_follows_a_deploy_that_slipped_past_a_stop.py).

@@ -7,7 +7,8 @@
 **Cause.** The old disk's plan makes a debt, which `pay_if_held` pays. Only a host that remembers the gateway on a later plan cancels it. Hosts stored that until `ff8d6bc5`, which [took it out](../dropped-in-the-plan.md) and left the story's listing as it was.
 The gateway sees just what it would if it had died before the deploy, when the write is owed.
 
-**Fix.** Open. Hosts must store that revision again, perhaps in the record that they keep for each gateway. That changes what nodes tell each other after a restart, and there was no time to play the simulated tests on it.
-To drop the debt would leave a computed value with no lease at equipment that has no timer.
+**Fix.** Once an output that was leased is declared `hold` and is owed nothing, the gateway leaves [a memo](../memos.md) in its record, which hosts keep on their disks. That cancels an old disk's debt.
 
-**Test.** The story `old_failsafe_reaches_equipment_with_no_timer_after_a_blackout`, which is listed as open.
+**Cost.** One patch to each host after such a deploy.
+
+**Test.** The story `old_failsafe_reaches_equipment_with_no_timer_after_a_blackout`.

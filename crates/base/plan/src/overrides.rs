@@ -117,6 +117,11 @@ impl Allowed {
         self.at_most.map_or(raised, |most| raised.min(most))
     }
 
+    /// Whether it allows only one value.
+    pub fn is_pinned(self) -> bool {
+        self.at_most.is_some() && self.at_most <= self.at_least
+    }
+
     /// Whether an output that has this value is held there.
     pub fn is_bounded_at(self, value: Number) -> bool {
         [self.at_least, self.at_most].contains(&Some(value))

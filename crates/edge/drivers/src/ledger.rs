@@ -157,6 +157,11 @@ impl Ledger {
         self.outputs.borrow().get(name).and_then(|entry| Some((entry.spared?, entry.write.value)))
     }
 
+    /// Whether a write that must not raise it spares what it has. Only a limit has a safer side, and a stop spares no other.
+    pub fn spares(&self, name: &OutputName, is_read: bool, is_lower: bool) -> bool {
+        if *name.1 == *poletop_plan::vocabulary::LIMIT { is_lower } else { is_read && !self.allowed(name).is_pinned() }
+    }
+
     /// The newest write is about to be sent or withheld.
     pub fn note_found(&self, name: &OutputName, held: Option<Number>) {
         self.update(name, |entry| {

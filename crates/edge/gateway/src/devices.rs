@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::{Assignment, Input, Revision, Timing};
 use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
@@ -10,6 +11,7 @@ use poletop_protocol::report::is_clock;
 
 use crate::Instant;
 use crate::kept_rows::Rows;
+use crate::memos::Clocks;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::recent::Stay;
@@ -32,6 +34,8 @@ pub struct Devices {
     /// Stamps each frame of their readings.
     pub clock: LogicalClock,
     pub wiring: Wiring,
+    /// That of the board.
+    pub boot: Option<u32>,
 }
 
 impl Devices {
@@ -44,6 +48,7 @@ impl Devices {
             watching_since: now,
             clock: LogicalClock::new(now),
             wiring: Wiring::new(now),
+            boot: None,
         }
     }
 
@@ -52,11 +57,28 @@ impl Devices {
         let outputs = assignment.duties.iter().flat_map(|duty| duty.outputs.iter());
         self.outputs.follow_assignment(assignment, deadline, out.now);
         self.states.follow(assignment.revision, outputs, &assignment.drops, out);
-        for (device, left) in self.wiring.follow(&assignment.duties, &assignment.dropped, out.now) {
-            self.sensors.forget_samples(&device, left);
+        let work = (&assignment.duties[..], &assignment.dropped[..]);
+        for (device, absence) in self.wiring.follow(work, &out.disk.saved().devices, out.now) {
+            self.sensors.note_absence(&device, absence);
         }
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(&assignment.duties, out.now);
+    }
+
+    /// Says whether an answer that was refused may now be taken.
+    pub fn read_memos(&mut self, out: &mut Outside) -> bool {
+        let clocks = self.clocks();
+        self.outputs.read_memos(&self.states.memos(clocks), out) | self.states.read_memos(clocks)
+    }
+
+    pub fn write_memos(&mut self, out: &mut Outside) {
+        let clocks = self.clocks();
+        self.outputs.write_memos(&mut self.states.memos(clocks));
+        self.states.write_memos(clocks, out);
+    }
+
+    fn clocks(&self) -> Clocks {
+        Clocks { calendar: self.sensors.calendar, boot: self.boot.and_then(|it| Number::from_integer(it.into()).ok()) }
     }
 
     /// From when a plan that was `taken_up` then may make frames of these inputs. None is to be reported as missing while it is on its way.

@@ -26,9 +26,9 @@ impl Saved {
         if heading == Saved::FORMAT {
             return Some((whole(bytes)?, heading));
         }
-        // It lacks only the last field.
+        // Its own form is the same.
         if heading == 5 {
-            return Some((Saved { is_migrated: true, ..whole(&[bytes, &[0]].concat())? }, heading));
+            return Some((Saved { is_migrated: true, ..whole(bytes)? }, heading));
         }
         let (saved, format) = old::read(heading, bytes, beside)?;
         Some((upgrade(saved)?, format))
@@ -60,7 +60,6 @@ fn upgrade(old: old::Saved) -> Option<Saved> {
         former_ends: Default::default(),
         silent: old.silent.into_iter().collect(),
         revoked_operators: old.revoked_operators.into_iter().map(operator_revocation).collect(),
-        stopped: Default::default(),
         is_migrated: true,
     })
 }

@@ -45,6 +45,10 @@ impl Rows {
         self.rows.find(device, |row| *row.name == *name)
     }
 
+    pub fn find_by(&self, device: &DeviceName, is_it: impl Fn(&SavedState) -> bool) -> Option<&SavedState> {
+        self.rows.find(device, is_it)
+    }
+
     /// What the output's command was last given under, unless some state may have begun afresh since.
     pub fn given_under(&self, device: &DeviceName, output: &str) -> Option<Number> {
         Memo::GivenUnder.of(self.find(device, output).filter(|row| !self.drops.has_any_after(row.stamp.revision()))?)

@@ -21,6 +21,7 @@ use crate::Instant;
 use crate::recent::{Columns, Recent, Stay, hide};
 use crate::shelf_life::ShelfLife;
 use crate::tally::{Declared, InputTally};
+use crate::wiring::Absence;
 use crate::withheld::Limit;
 
 /// Of those that the assignment does not read, which are for the history. Alarms rest on powers and voltages, so those have more room.
@@ -69,8 +70,8 @@ pub struct Sensors {
     shelf_lives: FxHashMap<(DeviceName, Arc<str>), ShelfLives>,
     /// Until when the first sample of each of those is awaited.
     first_due: FxHashMap<(DeviceName, Arc<str>), Instant>,
-    /// For each device that may have come back: when it left. No sample from before then counts.
-    left: FxHashMap<DeviceName, Instant>,
+    /// For each device that another gateway may have had.
+    absences: FxHashMap<DeviceName, Absence>,
     started: Instant,
     /// No reading is awaited from then on.
     settled: Instant,
@@ -98,8 +99,9 @@ struct Sensor {
     sampled: Instant,
     /// The latest that it can have been taken.
     arrived: Instant,
-    /// See [`Sensors::left`].
-    left: Instant,
+    absence: Absence,
+    /// When the newest sample was taken that does not count because of that.
+    discarded: Instant,
     /// How long it arrived after the one before.
     period: Duration,
     /// For how long that would count under the usual lease.
@@ -156,7 +158,7 @@ impl Sensors {
             assigned: FxHashMap::default(),
             shelf_lives: FxHashMap::default(),
             first_due: FxHashMap::default(),
-            left: FxHashMap::default(),
+            absences: FxHashMap::default(),
             started: now,
             settled: now,
             stand_ins: FxHashSet::default(),
@@ -175,7 +177,7 @@ impl Sensors {
         let keys = inputs.map(|input| (input.device.clone(), input.known_name().clone()));
         self.first_due = keys.map(|key| (key.clone(), self.first_due.get(&key).copied().unwrap_or(until))).collect();
         self.settled = self.settled.max(until);
-        self.left.retain(|_, left| now - *left < Timing::LONGEST_FRESH);
+        self.absences.retain(|_, it| now - it.left.max(it.came) < Timing::LONGEST_FRESH);
         self.assigned = self.first_due.keys().map(|key| (key.clone(), None)).collect();
         self.unread = self.ids.keys().filter(|key| !self.assigned.contains_key(key)).count();
         self.outputs = duties.iter().map(|duty| duty.outputs.len()).sum();
@@ -273,7 +275,8 @@ impl Sensors {
                     sample: None,
                     sampled: Instant::LONG_AGO,
                     arrived: Instant::LONG_AGO,
-                    left: self.left.get(device).copied().unwrap_or(Instant::LONG_AGO),
+                    absence: self.absences.get(device).copied().unwrap_or(Absence::NONE),
+                    discarded: Instant::LONG_AGO,
                     period: Duration::ZERO,
                     life: READING_LIFE,
                     last_slow: Instant::LONG_AGO,
@@ -332,7 +335,11 @@ impl Sensors {
     pub fn set(&mut self, id: SensorId, span: RangeInclusive<Instant>, values: &[Number], now: Instant) {
         let (sensor, taken, arrived) = (&mut self.sensors[id.0], *span.start(), *span.start().max(span.end()));
         let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
-        if values.len() != sensor.columns.len() || !is_newest || taken < sensor.left {
+        if values.len() != sensor.columns.len() || !is_newest {
+            return;
+        }
+        if taken < sensor.absence.left {
+            (sensor.discarded, self.edition) = (sensor.discarded.max(taken), self.edition + 1);
             return;
         }
         let is_first = sensor.sampled == Instant::LONG_AGO;
@@ -404,16 +411,23 @@ impl Sensors {
         }
     }
 
-    /// Another gateway may have had later samples of this device since it `left`.
-    pub fn forget_samples(&mut self, device: &DeviceName, left: Instant) {
-        self.left.insert(device.clone(), left);
+    /// Another gateway may have had later samples of this device meanwhile.
+    pub fn note_absence(&mut self, device: &DeviceName, absence: Absence) {
+        self.absences.insert(device.clone(), absence);
         for (_, id) in self.ids.iter().filter(|((its, _), _)| its == device) {
             let sensor = &mut self.sensors[id.0];
-            sensor.left = left;
-            if sensor.sample.take_if(|_| sensor.sampled < left).is_some() {
-                (sensor.recent, self.edition) = (Recent::default(), self.edition + 1);
+            sensor.absence = absence;
+            if sensor.sample.take_if(|_| sensor.sampled < absence.left).is_some() {
+                (sensor.recent, sensor.discarded, self.edition) = (Recent::default(), sensor.sampled, self.edition + 1);
             }
         }
+    }
+
+    /// Whether it is a slow meter that is known to be alive, and may have given another gateway a later sample than any here.
+    pub fn doubts(&self, id: SensorId, life: ShelfLife, now: Instant) -> bool {
+        let Sensor { sampled, discarded, absence, .. } = self.sensors[id.0];
+        let (newest, came) = (sampled.max(discarded), absence.came - SLOW_READING_LIFE);
+        newest < absence.left.max(came) && now - newest < life.longest() && life != ShelfLife::default()
     }
 
     /// What [`read`](Sensors::read) has given over the last few seconds, newest first.

@@ -7,6 +7,19 @@ use poletop_plan::{DeviceName, Dropped, Duty, Revision, Timing};
 use crate::Instant;
 use crate::rollout::{OVERLAP, ROLLOUT};
 
+/// A time in which another gateway may have read a device.
+#[derive(Clone, Copy)]
+pub struct Absence {
+    /// No sample from before this counts.
+    pub left: Instant,
+    /// No slow one from before this loosens anything.
+    pub came: Instant,
+}
+
+impl Absence {
+    pub const NONE: Absence = Absence { left: Instant::LONG_AGO, came: Instant::LONG_AGO };
+}
+
 pub struct Wiring {
     /// Each with the time since which it has been.
     read: BTreeMap<DeviceName, Instant>,
@@ -25,8 +38,13 @@ impl Wiring {
         Wiring { read: BTreeMap::new(), left: BTreeMap::new(), assigned: None, started, change: None }
     }
 
-    /// Gives each device that may have come back, with the latest that it can have left.
-    pub fn follow(&mut self, duties: &[Duty], dropped: &[Dropped], now: Instant) -> Vec<(DeviceName, Instant)> {
+    /// Gives each device that has come. One that was already `permitted` has not moved, and one that brings outputs must not wait.
+    pub fn follow(
+        &mut self,
+        (duties, dropped): (&[Duty], &[Dropped]),
+        permitted: &BTreeSet<DeviceName>,
+        now: Instant,
+    ) -> Vec<(DeviceName, Absence)> {
         let gainers =
             duties.iter().filter(|duty| duty.inputs.iter().any(|input| !self.read.contains_key(&input.device)));
         if let Some(Revision(revision)) = gainers.map(|duty| duty.revision).max() {
@@ -36,11 +54,16 @@ impl Wiring {
         self.read = read.map(|it| (it.clone(), self.read.get(it).copied().unwrap_or(now))).collect();
 
         let outputs = duties.iter().flat_map(|duty| duty.outputs.iter()).chain(dropped.iter().map(|it| &it.output));
-        let assigned = BTreeSet::from_iter(outputs.map(|it| &it.device).chain(self.read.keys()).cloned());
+        let written = BTreeSet::from_iter(outputs.map(|it| &it.device));
+        let assigned = BTreeSet::from_iter(written.iter().copied().chain(self.read.keys()).cloned());
         self.left.retain(|_, left| now - *left < Timing::LONGEST_FRESH);
         let Some(before) = self.assigned.replace(assigned.clone()) else { return Vec::new() };
         self.left.extend(before.difference(&assigned).map(|it| (it.clone(), now)));
-        assigned.difference(&before).map(|it| (it.clone(), self.left.remove(it).unwrap_or(self.started))).collect()
+        let absence = |device: &DeviceName| {
+            let came = if written.contains(device) || permitted.contains(device) { Instant::LONG_AGO } else { now };
+            (device.clone(), Absence { left: self.left.remove(device).unwrap_or(self.started), came })
+        };
+        assigned.difference(&before).map(absence).collect()
     }
 
     /// Whether an output may still be on a plan under which another gateway reads it.

@@ -69,7 +69,7 @@ fn below<'a>(rules: &Rules, view_of: impl Fn(Lane) -> &'a View) -> Vec<CellId> {
         add_fields(&child.up, |lane| view_of(lane).frames[place].as_ref(), &mut sources);
     }
     let is_lacked = |&(at, input): &(usize, &Input)| {
-        input.is_optional && view_of(input.lane).frames[0].as_ref().is_none_or(|it| it.frame.partial.has(at))
+        view_of(input.lane).frames[0].as_ref().map_or(input.is_optional, |it| it.frame.partial.has(at))
     };
     sources.extend(rules.inputs.iter().enumerate().filter(is_lacked).map(|(at, _)| at as CellId));
     sources

@@ -55,6 +55,9 @@ impl Memo {
 }
 
 impl SavedState {
+    /// Follows the name of a state that is not `kept`, in that of a row which has columns while the state's namesake lacks its trip.
+    pub const AHEAD: &str = " ahead";
+
     /// Becomes the later of the two, as [`Stamp::merge`] decides, and says whether that is the other.
     pub fn merge(&mut self, other: &SavedState, current: Option<Series>) -> bool {
         let is_replaced = self.stamp.merge(&other.stamp, current);
@@ -91,6 +94,11 @@ pub struct Declaration(NodeId);
 impl Declaration {
     pub fn as_stored(hash: poletop_earlier::format5::Declaration) -> Declaration {
         Declaration(crate::earlier::node(hash))
+    }
+
+    /// That of where a stop holds an output. A deploy that changes this drops it.
+    pub fn of_stop(table: &str, output: &str) -> Declaration {
+        Declaration(NodeId::of(&format!("{table} {output} stop")))
     }
 
     pub fn of<'a>(table: &str, name: &str, columns: impl Iterator<Item = &'a str>) -> Declaration {

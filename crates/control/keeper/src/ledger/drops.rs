@@ -1,8 +1,8 @@
-//! Finds the states and timers that a deploy drops.
+//! Finds the states and timers that a deploy drops, and the outputs whose `stop` it changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{Program, Relation, Type};
+use poletop_language::{Program, Relation, Stop, Type};
 use poletop_plan::kept::Declaration;
 
 use super::Catalogue;
@@ -18,10 +18,23 @@ fn declared_by(programs: &[Program]) -> BTreeSet<Declaration> {
     programs.iter().flat_map(|program| program.relations.iter().filter_map(|it| declaration_of(program, it))).collect()
 }
 
+fn stops_of(programs: &[Program]) -> impl Iterator<Item = (Declaration, Stop)> {
+    programs.iter().flat_map(|program| {
+        let outputs = program.relations.iter().filter(|it| it.has_setpoints());
+        outputs.filter_map(|it| Some((Declaration::of_stop(program.table_of(it)?, &it.name), it.stop)))
+    })
+}
+
 pub fn dropped_by(new: &Catalogue, old: &Catalogue) -> BTreeSet<Declaration> {
-    let before = if old.has_the_texts_of(new) { BTreeSet::new() } else { declared_by(old.checked()) };
-    if before.is_empty() || new.linked().is_err() {
+    if old.has_the_texts_of(new) {
         return BTreeSet::new();
     }
-    &before - &declared_by(new.checked())
+    let (stops, mut dropped) = (BTreeMap::from_iter(stops_of(old.checked())), declared_by(old.checked()));
+    if dropped.is_empty() && stops.is_empty() {
+        return dropped;
+    }
+    dropped = &dropped - &declared_by(new.checked());
+    let has_moved = |(output, stop): &(Declaration, Stop)| stops.get(output).is_some_and(|old| old != stop);
+    dropped.extend(stops_of(new.checked()).filter(has_moved).map(|(output, _)| output));
+    if dropped.is_empty() || new.linked().is_ok() { dropped } else { BTreeSet::new() }
 }

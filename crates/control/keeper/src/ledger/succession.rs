@@ -77,7 +77,9 @@ impl Succession {
                 let row = custody.states_of(device, drops).find(|row| row.name == *name);
                 row.map(|SavedState { columns, .. }| BTreeSet::from_iter(columns)).filter(|row| *row != starts)
             };
+            let is_ahead = |it: &SavedState| it.name.strip_suffix(SavedState::AHEAD) == Some(dropped);
             row(dropped).is_some_and(|old| row(heir).is_none_or(|new| new != old && !self.ramps))
+                || !self.ramps && custody.states_of(device, drops).any(|it| is_ahead(it) && !it.columns.is_empty())
         };
         let devices = custody.states.keys().filter(|it| it.table == self.table).filter(is_behind);
         let devices = Vec::from_iter(devices.filter(|it| counts(it)));

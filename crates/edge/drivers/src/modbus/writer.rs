@@ -297,7 +297,8 @@ impl Writer {
                 self.seat.ledger.rest(name);
                 return None;
             }
-            if spared.lower && equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value) {
+            let is_lower = equipment.is_below(&name.1, value) && !equipment.is_near(&name.1, value);
+            if spared.lower && self.seat.ledger.spares(name, held.is_some(), is_lower) {
                 self.seat.ledger.note_found(name, held.or(Some(value)));
                 self.seat.ledger.rest(name);
                 return None;

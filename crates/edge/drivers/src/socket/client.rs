@@ -14,7 +14,6 @@ use std::time::Duration;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
 use poletop_plan::evidence::Taken;
-use poletop_plan::overrides::Allowed;
 use socket2::Socket;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -245,7 +244,7 @@ impl Client {
         }
         let held = state.last_read.get(output).copied();
         self.ledger.note_found(output, held);
-        let would_raise = held.is_some_and(|held| is_below(held, value));
+        let would_raise = self.ledger.spares(output, held.is_some(), held.is_some_and(|held| is_below(held, value)));
         if would_raise {
             self.ledger.settle(output, Status::Unsupported(LEFT.into()));
             state.withheld.insert(output.clone());
@@ -266,10 +265,9 @@ impl Client {
     fn only_ends_a_lease(&self, state: &mut State, output: &OutputName) -> bool {
         let Some((spared, value)) = self.ledger.spared(output) else { return false };
         let (allowed, held) = (self.ledger.allowed(output), state.last_read.get(output).copied());
-        let is_pinned = allowed.at_most.is_some() && allowed.at_most <= allowed.at_least;
-        let tightens = is_pinned || spared.lower && (value <= Number::ZERO || held.is_some());
-        let is_within = allowed == Allowed::ANYTHING || held.is_some_and(|held| allowed.includes(held));
-        state.knows_ended && spared.unknown && !tightens && (is_within || self.awaits_a_reading(state, output))
+        let tightens = allowed.is_pinned() || spared.lower && (value <= Number::ZERO || held.is_some());
+        let is_within = held.is_none_or(|held| allowed.includes(held));
+        state.knows_ended && spared.unknown && !tightens && is_within
     }
 
     fn wanted(&self, output: &OutputName) -> Option<Number> {

@@ -165,10 +165,13 @@ impl Reader {
         let strays = Strays::new(strayed().max().unwrap_or(0), strayed().map(|unreached| unreached > 0).collect());
         let past = self.past(charge, devices, oldest, now);
         let restarted = Some(devices.watching_since).filter(|&at| now - at < REMEMBERED && past != Past::Untimed);
-        let is_withheld = |(input, taken): (&Input, &Option<_>)| {
-            taken.is_none() && input.is_optional && devices.states.withholds(input, charge.as_of)
+        let is_unknown = |(at, input): (usize, &Input)| {
+            let is_in_doubt = self.sensors[at].is_some_and(|it| devices.sensors.doubts(it, self.shelf_lives[at], now));
+            let is_lacked = taken[at].is_none() && input.is_optional;
+            is_in_doubt && (is_lacked || taken[at].is_some())
+                || is_lacked && devices.states.withholds(input, charge.as_of)
         };
-        let partial: Places = charge.duty.inputs.iter().zip(&taken).map(is_withheld).collect();
+        let partial: Places = charge.duty.inputs.iter().enumerate().map(is_unknown).collect();
         let lacks_the_living = partial != Places::default();
         let frame = Frame {
             missing: lacks_the_living.into(),

@@ -115,9 +115,9 @@ impl World {
         let duties = vec![Duty { revision: Revision(self.revision), timing: timing(), inputs, ..Duty::default() }];
         let Reader { sensors, wiring, .. } = &mut self.readers[gateway];
         sensors.follow(&duties, self.now);
-        for (device, left) in wiring.follow(&duties, &[], self.now) {
+        for (device, absence) in wiring.follow((&duties, &[]), &Default::default(), self.now) {
             if self.flaw != Some(Flaw::KeepsASampleFromBeforeItsDeviceLeft) {
-                sensors.forget_samples(&device, left);
+                sensors.note_absence(&device, absence);
             }
         }
     }

@@ -41,6 +41,7 @@ impl Outputs {
     pub fn follow_assignment(&mut self, assignment: &Assignment, deadline: Instant, now: Instant) {
         let Assignment { revision, ref duties, ref dropped, .. } = *assignment;
         self.merges_claims |= assignment.merges_claims;
+        self.ports.each(|port| port.follow_a_missed_stop(&assignment.drops));
         let all = duties.iter().flat_map(|duty| duty.outputs.iter().map(move |output| (duty, output)));
         let (claimed, own): (Vec<_>, Vec<_>) =
             all.partition(|(_, it)| self.merges_claims && it.kind.failsafe().is_some());

@@ -21,7 +21,7 @@ use crate::{Instant, Source, Write};
 /// An output with no lease is not given one so short that it would lapse before the next answer.
 const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
 /// A fail-safe that is written this long before a lease ends takes the place of its lapse.
-const BLINK: Duration = Duration::from_millis(2);
+pub(super) const BLINK: Duration = Duration::from_millis(2);
 /// For this long before a plan's deadline no older one changes a value, so that it has time to show younger readings.
 const LAST_CALL: Duration = TICK.saturating_mul(3);
 

@@ -12,6 +12,7 @@ use poletop_plan::{Command, OutputKind, Repeats};
 
 use super::Grant;
 use super::writer::{Term, Writer};
+use crate::memos::{Memo, Memos};
 use crate::outside::Outside;
 use crate::sent::{self, Given, Recalled};
 use crate::{Action, Hold, Instant, Source};
@@ -23,6 +24,8 @@ pub struct Held {
     changed: Instant,
     /// When the device may last have been given a command. Only readings that were measured later may give it another.
     acted: Instant,
+    /// `None` until its memo has been read, or it has acted.
+    deed: Option<Deed>,
     /// If the last answer would have begun or ended a command, but for the age of its readings: how young they must be.
     awaited: Option<Instant>,
     /// The last write's version and command, while the device may have that. The driver may speak of it after the device has left.
@@ -31,6 +34,15 @@ pub struct Held {
     pub remembered: Option<Number>,
     /// No host can say that the disk has the last command before this start.
     pub is_unproved: bool,
+}
+
+/// When a command last began or ended, in any start and at any gateway.
+#[derive(Clone, Copy, Debug)]
+struct Deed {
+    at: Instant,
+    /// The value of the one that began. A driver may have put that right since, on a later report.
+    standing: Option<Number>,
+    is_new: bool,
 }
 
 /// The last command that the device was given.
@@ -84,6 +96,7 @@ impl Held {
             last: Last::Unknown,
             changed: now,
             acted: now,
+            deed: None,
             awaited: None,
             written: None,
             remembered: None,
@@ -104,6 +117,22 @@ impl Held {
     /// The digest of the states behind the command that stands, if it has any and a gap would end it.
     pub fn given_under(&self) -> Option<Number> {
         if let Last::Standing(_, Some(repeats)) = self.last { states_behind(repeats) } else { None }
+    }
+
+    /// Says whether that is news. With no memo it has never had a command, unless an earlier release gave that.
+    pub fn recall_its_deed(&mut self, memo: impl FnOnce() -> Memo, memos: &Memos, out: &Outside) -> bool {
+        let (is_news, is_migrated) = (self.deed.is_none(), out.disk.saved().is_migrated);
+        self.deed.get_or_insert_with(|| match memo() {
+            memo @ [Some(_), standing, _] => Deed { at: memos.time_of(memo, self.acted), standing, is_new: false },
+            _ if is_migrated => Deed { at: self.acted, standing: None, is_new: true },
+            _ => Deed { at: Instant::LONG_AGO, standing: None, is_new: false },
+        });
+        is_news
+    }
+
+    pub fn take_a_new_deed(&mut self, memos: &Memos) -> Option<Memo> {
+        let deed = self.deed.as_mut()?;
+        std::mem::take(&mut deed.is_new).then(|| memos.of_a_deed(deed.at, deed.standing))
     }
 
     /// The command with this version, unless it has ended.
@@ -144,6 +173,9 @@ impl Held {
                 self.give(Given::of(value, Some(number)), repeats, grant, writer, out)?
             }
             Command::Hold => {
+                if self.deed.is_some_and(|it| it.standing.is_some()) && grant.as_of > self.changed {
+                    self.deed = Some(Deed { at: out.now, standing: None, is_new: true });
+                }
                 self.note_a_gap(repeats, grant, writer, out)?;
                 // Otherwise the driver must have time to stop the device's own timer.
                 if !was_leased {
@@ -175,10 +207,12 @@ impl Held {
         let succession = if is_unproved { Succession::Unclear } else { self.last.succeeded_by(given) };
         if !matches!(succession, Succession::Same) {
             self.await_younger_readings(grant)?;
-            if grant.taken <= self.acted {
+            let deed = self.deed.filter(|it| it.standing != Some(given.value));
+            if grant.taken <= deed.map_or(self.acted, |it| it.at.min(self.acted)) {
                 return None;
             }
             (self.changed, self.acted) = (out.now, out.now);
+            self.deed = Some(Deed { at: out.now, standing: Some(given.value), is_new: true });
         }
         match succession {
             Succession::Same => {

@@ -33,6 +33,7 @@ impl Outputs {
     /// those that the disk lists.
     pub fn note_owed_failsafes(&mut self, out: &Outside) {
         for port in &mut self.ports {
+            port.bounding.on_disk = port.bounding.allowed;
             match &mut port.dropping {
                 Some(dropping) => dropping.was_made_safe |= dropping.unclaimed.is_none(),
                 None => port.writer.owed = port.assigned_failsafe(),
@@ -93,7 +94,7 @@ impl Outputs {
 }
 
 impl Port {
-    fn debt(&self) -> Option<(Revision, Number)> {
+    pub(super) fn debt(&self) -> Option<(Revision, Number)> {
         let running = || {
             let last = self.last().filter(|last| last.deadline().is_some())?;
             Some((last.revision, self.declared_failsafe()))
@@ -101,7 +102,10 @@ impl Port {
         match (&self.assigned, self.dropping) {
             (_, Some(Dropping { unclaimed: Some(it), .. })) => self.assigned_failsafe().filter(|_| it.is_owed),
             (_, Some(_)) => self.failsafe_due(),
-            (None, None) => self.writer.owed.or(self.undelivered).or_else(running),
+            (None, None) => {
+                let (revision, failsafe) = self.writer.owed.or(self.undelivered).or_else(running)?;
+                Some((revision, failsafe.min(self.bounding.allowed.bound(failsafe))))
+            }
             (Some(_), None) if self.is_leased() => self.kept_failsafe,
             (Some(_), None) => self.writer.owed.or_else(running),
         }

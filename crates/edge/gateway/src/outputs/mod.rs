@@ -17,6 +17,7 @@ mod leased;
 mod leftovers;
 mod merging;
 mod ports;
+mod remembering;
 mod returning;
 mod rights;
 mod scheduled;
@@ -82,6 +83,10 @@ pub struct Port {
     assigned: Option<(Revision, OutputKind)>,
     /// If it has no duty there, and so has the assignment's own revision.
     dropping: Option<Dropping>,
+    /// Whether any assignment of this start has given it a fail-safe.
+    was_leased: bool,
+    /// See [`Output::awaits_reports`].
+    awaits_reports: bool,
     pub right: Right,
     /// The revision and the fail-safe of a lease that this start has ended, while the driver waits for its device, which has left the grid.
     undelivered: Option<(Revision, Number)>,
@@ -236,7 +241,9 @@ impl Outputs {
         for (revision, output) in served {
             let place = self.find_or_add(output, now);
             let (assigned, dropping) = before(place);
-            self.ports[place].serve(revision, &output.kind, assigned.filter(|_| dropping.is_none()), now);
+            let port = &mut self.ports[place];
+            port.serve(revision, &output.kind, assigned.filter(|_| dropping.is_none()), now);
+            (port.was_leased, port.awaits_reports) = (port.was_leased || port.is_leased(), output.awaits_reports);
         }
         for &Dropped { ref output, since } in dropped {
             let place = self.find_or_add(output, now);
@@ -329,6 +336,8 @@ impl Port {
             device,
             name,
             assigned: None,
+            was_leased: false,
+            awaits_reports: false,
             right: Right::NotYet,
             dropping: None,
             undelivered: None,

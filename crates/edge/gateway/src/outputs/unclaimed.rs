@@ -17,6 +17,15 @@ pub struct Unclaimed {
     own: Option<Number>,
     /// From when it may have been moved, until the driver has given it that value again. The disk lists it meanwhile.
     pub is_owed: bool,
+    /// Whether the driver has done that, and has found nothing since.
+    is_back: bool,
+}
+
+impl Unclaimed {
+    /// `None` unless this start knows whether it is owed a value that it had.
+    pub fn own_if_owed(self) -> Option<Option<Number>> {
+        if self.is_back { Some(None) } else { self.own.filter(|_| self.is_owed).map(Some) }
+    }
 }
 
 impl Outputs {
@@ -24,7 +33,8 @@ impl Outputs {
     pub fn note_found(&mut self, device: &DeviceName, output: &str, held: Option<Number>) {
         let Some(port) = self.ports.find_mut(device, |port| port.is(device, output)) else { return };
         if let Some(Unclaimed { rated, own, .. }) = port.unclaimed().filter(|_| port.writer.must_not_raise) {
-            port.owe_its_own(held.map(|held| held.min(rated)).or(own).unwrap_or(rated));
+            let held = held.map(|held| if output == LIMIT { held.min(rated) } else { held });
+            port.owe_its_own(held.or(own).unwrap_or(rated));
             // The driver may have withheld it.
             port.writer.last = None;
         }
@@ -43,7 +53,7 @@ impl Port {
             _ => {
                 let written = self.last().and_then(|last| last.lease).map(|_| self.declared_failsafe());
                 let owed = written.or(self.writer.owed.map(|(_, failsafe)| failsafe));
-                (Unclaimed { rated, own: owed.or(failsafe), is_owed: owed.is_some() }, owed.is_none())
+                (Unclaimed { rated, own: owed.or(failsafe), is_owed: owed.is_some(), is_back: false }, owed.is_none())
             }
         };
         self.set_unclaimed(unclaimed, was_made_safe);
@@ -51,18 +61,26 @@ impl Port {
 
     pub(super) fn owe_its_own(&mut self, own: Number) {
         if let Some(unclaimed) = self.unclaimed() {
-            self.set_unclaimed(Unclaimed { own: Some(own), is_owed: true, ..unclaimed }, false);
+            self.set_unclaimed(Unclaimed { own: Some(own), is_owed: true, is_back: false, ..unclaimed }, false);
             self.writer.must_not_raise = false;
         }
     }
 
-    /// A limit is then only lowered, until the driver has said what it was.
+    /// An earlier start or another gateway found this. What the driver has found since may be an override's doing.
+    pub(super) fn recall_its_own(&mut self, own: Number) {
+        if self.unclaimed().is_some_and(|it| !it.is_back && it.own_if_owed() != Some(Some(own))) {
+            self.owe_its_own(own);
+            self.writer.last = None;
+        }
+    }
+
+    /// It is then only tightened, until the driver has said what it had.
     pub(super) fn note_an_override(&mut self) {
         let Some(unclaimed) = self.unclaimed().filter(|it| !it.is_owed && self.bounding.is_overridden()) else {
             return;
         };
-        self.writer.must_not_raise = *self.name == *LIMIT;
-        self.set_unclaimed(Unclaimed { is_owed: !self.writer.must_not_raise, ..unclaimed }, false);
+        self.writer.must_not_raise = true;
+        self.set_unclaimed(unclaimed, false);
     }
 
     /// The equipment has taken the write with this version.
@@ -71,7 +89,7 @@ impl Port {
         let failsafe = self.assigned_failsafe().map(|(_, failsafe)| failsafe);
         let is_back = self.last().is_some_and(|last| (last.version, Some(last.value)) == (version, failsafe));
         if is_back && !self.bounding.is_overridden() {
-            self.set_unclaimed(Unclaimed { is_owed: false, ..unclaimed }, true);
+            self.set_unclaimed(Unclaimed { is_owed: false, is_back: true, ..unclaimed }, true);
         }
     }
 

@@ -7,10 +7,11 @@
 
 use poletop_number::Number;
 use poletop_plan::{Command, Input, Output, PlanName, Revision, StateColumn, Timing};
-use poletop_protocol::timing::UNWATCHED;
+use poletop_protocol::timing::{PATIENCE, UNWATCHED};
 
 use super::{State, States, within};
 use crate::Instant;
+use crate::outside::Outside;
 
 /// What an answer says of the readings behind a command.
 #[derive(Clone, Copy)]
@@ -37,10 +38,19 @@ pub struct Evidence<'a> {
     pub missing: u32,
     /// False for a fail-safe that stands in for a command which was withheld, or could not come.
     pub is_the_rules_own: bool,
+    /// Whether it lacks no living gateway that the command could depend on.
+    pub is_whole: bool,
     /// If the command could depend on sites that the answer lacks: its plan, and how many gateways those have.
     pub unreached: Option<(PlanName, u32)>,
     /// For a timer: its command in the newest moment of the answer's past, unless that lacks the living.
     pub latest: Option<&'a Command>,
+}
+
+/// The rules would move a state, but only with a reading from before its last jump. Under a long lease a dark gateway's may count for minutes.
+#[derive(Clone, Copy)]
+pub(super) struct Denial {
+    since: Instant,
+    is_overdue: bool,
 }
 
 impl Evidence<'_> {
@@ -79,7 +89,7 @@ impl States {
 
 impl State {
     pub(super) fn is_untended(&self) -> bool {
-        self.tended.is_none() || self.timer.is_catching_up()
+        self.tended.is_none() || self.timer.is_catching_up() || self.denial.is_some_and(|it| it.is_overdue)
     }
 
     /// The answer's own command, unless that can have failed for want of this very timer.
@@ -88,11 +98,26 @@ impl State {
     }
 
     /// A command has reached it. Returns true if it was untended until then.
-    pub(super) fn tend(&mut self, command: &Command, evidence: Evidence) -> bool {
+    pub(super) fn tend(&mut self, command: &Command, evidence: Evidence, now: Instant) -> bool {
         let tends = if self.is_timer() { *command != Command::Failsafe } else { evidence.is_the_rules_own };
         let was_untended = self.is_untended();
         self.tended = self.tended.max(tends.then_some(evidence.tends_until()));
+        if evidence.is_whole && evidence.timing.is_long() && !self.is_timer() {
+            let would_jump = match command {
+                Command::Next(row) => !self.has_row(row),
+                other => *other == Command::Failsafe && self.denial.is_some(),
+            };
+            let is_denied = would_jump && evidence.as_of <= self.jumped;
+            self.denial = self.denial.or(Some(Denial { since: now, is_overdue: false })).filter(|_| is_denied);
+        }
         was_untended && !self.is_untended()
+    }
+
+    /// Returns true if it has just become untended.
+    pub(super) fn follow_denial(&mut self, out: &mut Outside) -> bool {
+        let Some(denial) = self.denial.as_mut().filter(|it| !it.is_overdue) else { return false };
+        denial.is_overdue = out.has_come(denial.since + PATIENCE);
+        denial.is_overdue
     }
 
     /// Whether the readings behind a command are young enough. Any are for a timer, unless it would jump.

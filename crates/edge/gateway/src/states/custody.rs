@@ -10,11 +10,13 @@ use poletop_number::Number;
 use poletop_plan::kept::{Memo, SavedState, Series};
 use poletop_plan::{DeviceName, Revision, StateKind};
 
+use super::remembering::Dating;
 use super::row::in_order_of;
 use super::saving::Setting;
 use super::{State, States};
 use crate::Instant;
 use crate::kept_rows::Rows;
+use crate::memos::{Clocks, Memos, Topic};
 use crate::outside::Outside;
 
 /// A row that has been missing for longer is not on its way: its gateway is dead, or no leader can hand it over. The time before a
@@ -126,6 +128,10 @@ impl Keeping {
         }
     }
 
+    pub(super) fn memos(&mut self, revision: Revision, clocks: Clocks) -> Memos<'_> {
+        Memos { are_complete: self.has_caught_up(), rows: &mut self.rows, revision, clocks }
+    }
+
     /// Gives the disk the rows, if they have changed.
     pub(super) fn write(&mut self, out: &mut Outside) {
         if std::mem::replace(&mut self.written, self.rows.edition()) != self.written {
@@ -143,10 +149,12 @@ impl States {
         self.keeping.progress == Progress::DiskRead && self.states.iter().any(|it| it.is_kept() || it.outlasts_faults())
     }
 
-    /// Those of the states and timers that the gateway now has, and its memos.
+    /// Those of the states and timers that the gateway now has, and the memos that more than its hosts need.
     pub fn rows_in_use(&self) -> impl Iterator<Item = &SavedState> {
         let in_use = self.states.iter().filter(|state| state.is_saved() || !state.is_kept());
-        let memos = self.keeping.rows.all().iter().filter(|row| Memo::GivenUnder.of(row).is_some());
+        let memos = self.keeping.rows.all().iter().filter(|row| {
+            Memo::GivenUnder.of(row).is_some() || Topic::of(row).is_some_and(|it| it.0 != Topic::Unleased)
+        });
         in_use.filter_map(|state| self.keeping.rows.find(&state.device, &state.name)).chain(memos)
     }
 
@@ -259,6 +267,7 @@ impl State {
     pub(super) fn take_row(&mut self, row: &SavedState, now: Instant) {
         self.jump(&in_order_of(&self.spec, &row.columns).unwrap_or_else(|| self.starts()), now);
         (self.rate, self.unsaved, self.setting) = (None, None, Setting::None);
+        self.dating = Dating::Presumed;
         if self.custody.is_here() {
             (self.custody, self.missing_since) = (Custody::Awaited, Some(now));
         }

@@ -57,6 +57,7 @@ impl States {
             self.states.push(match old.get(&name).is_some_and(stays).then(|| old.remove(&name)).flatten() {
                 Some(mut state) if state.spec.declares_the_same(spec) => {
                     state.timer.expect(spec, out.now);
+                    state.awaits_reports = output.awaits_reports;
                     state
                 }
                 Some(state) => {
@@ -94,7 +95,7 @@ impl States {
         let Some(Dropped { state, .. }) = self.dropped.find_mut(&output.device, is_meant) else { return false };
         let is_live = state.is_commanded_by(output) && out.now < evidence.expires && !self.is_frozen;
         let command = state.heeded(command, evidence);
-        self.edition += u64::from(is_live && state.tend(command, evidence));
+        self.edition += u64::from(is_live && state.tend(command, evidence, out.now));
         if is_live && state.admits(command, evidence) {
             self.edition += u64::from(state.obey(command, evidence, out.now) | state.follow_spell(out));
             self.copy_leading_forms(out);

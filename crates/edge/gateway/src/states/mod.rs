@@ -12,6 +12,7 @@ mod custody;
 mod ends;
 mod forms;
 mod reading;
+mod remembering;
 mod row;
 mod saving;
 mod timer;
@@ -27,6 +28,7 @@ pub use self::commands::Evidence;
 use self::custody::{Custody, Keeping};
 pub use self::custody::{Progress, Tenure, Trust};
 use self::forms::Dropped;
+use self::remembering::Dating;
 use self::row::{FINE, fine, in_order_of, within};
 use self::saving::{Setting, Unsaved};
 use self::timer::Timer;
@@ -50,6 +52,8 @@ pub struct States {
     pub is_frozen: bool,
     /// The revision of the newest assignment.
     assigned: Revision,
+    /// The last for which each state was compared with its namesakes.
+    compared: Revision,
 }
 
 struct State {
@@ -63,6 +67,7 @@ struct State {
     has_been_commanded: bool,
     /// When the last command that it was free to follow will be too old. `None` once it is.
     tended: Option<Instant>,
+    denial: Option<commands::Denial>,
     /// As in the [`Evidence`] that it last obeyed.
     unreached: Option<(PlanName, u32)>,
     fine: Vec<i128>,
@@ -72,8 +77,11 @@ struct State {
     rate: Option<(Values, Instant)>,
     /// For a timer, this is also from when it counts.
     jumped: Instant,
-    /// When a command last made it jump. A `kept` row may have done so just before it came here.
+    /// When a command last made it jump.
     acted: Instant,
+    dating: Dating,
+    /// See [`Output::awaits_reports`].
+    awaits_reports: bool,
     /// Whether it has jumped, or has ignored a command that would have moved it, and no readings from after its jump have come since.
     is_waiting: bool,
     timer: Timer,
@@ -105,6 +113,7 @@ impl States {
             edition: 0,
             is_frozen: false,
             assigned: Revision(0),
+            compared: Revision(0),
         }
     }
 
@@ -118,7 +127,7 @@ impl States {
         let is_meant = |state: &State| state.is_commanded_by(output) || may_be_set_early(state);
         let Some(state) = self.states.find_mut(&output.device, is_meant) else { return false };
         let command = state.heeded(command, evidence);
-        self.edition += u64::from(state.follow_atom(output, evidence.planned) | state.tend(command, evidence));
+        self.edition += u64::from(state.follow_atom(output, evidence.planned) | state.tend(command, evidence, out.now));
         if !state.admits(command, evidence) {
             return false;
         }
@@ -154,7 +163,7 @@ impl States {
             self.edition += u64::from(self.is_frozen && state.timer.freeze());
             state.integrate(out.now);
             let has_counted = !self.is_frozen && state.follow_spell(out);
-            let is_left = state.tended.take_if(|&mut tended| out.has_come(tended)).is_some();
+            let is_left = state.tended.take_if(|&mut tended| out.has_come(tended)).is_some() | state.follow_denial(out);
             self.edition += u64::from(state.follow_saving(&self.keeping, out) || has_counted || is_left);
         }
         // Only a gateway that is assigned a state may give it up. An old plan's frames count under any later plan that sends the same.
@@ -182,12 +191,15 @@ impl State {
             first_since: since,
             has_been_commanded: false,
             tended: Some(now + UNWATCHED),
+            denial: None,
             unreached: None,
             fine: Vec::new(),
             integrated: now,
             rate: None,
             jumped: now,
             acted: if spec.kind == StateKind::Kept { now } else { Instant::LONG_AGO },
+            dating: if spec.kind == StateKind::Kept { Dating::Presumed } else { Dating::Known },
+            awaits_reports: output.awaits_reports,
             is_waiting: false,
             timer: Timer::new(spec),
             columns: spec.columns.iter().map(|column| column.name.clone()).collect(),

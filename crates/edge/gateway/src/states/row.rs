@@ -31,6 +31,7 @@ impl State {
     pub(super) fn jump(&mut self, row: &[Number], now: Instant) {
         self.set(row);
         (self.jumped, self.acted, self.timer.held_until) = (now, now, None);
+        self.denial = None;
     }
 
     pub(super) fn integrate(&mut self, now: Instant) {

@@ -8,6 +8,7 @@ use poletop_plan::StateKind;
 use poletop_protocol::leaf::Values;
 
 use super::custody::{Custody, Keeping};
+use super::remembering::Dating;
 use super::row::in_order_of;
 use super::{State, States};
 use crate::Instant;
@@ -114,7 +115,7 @@ impl State {
             Some(waiting) if waiting.is_overdue => (waiting.since, true),
             Some(_) => return false,
         };
-        self.setting = Setting::Unstamped;
+        (self.setting, self.dating) = (Setting::Unstamped, Dating::Unwritten);
         self.unsaved = Some(Unsaved { jump: row.clone(), editions: None, since, is_overdue });
         true
     }

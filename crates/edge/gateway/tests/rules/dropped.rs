@@ -189,14 +189,17 @@ fn with_no_permit_a_failsafe_only_ends_a_lease() {
 
 #[test]
 fn an_old_disk_spares_an_output_that_is_now_declared_hold_or_only_ends_a_lease_if_its_hosts_have_forgotten() {
-    for have_forgotten in [false, true] {
+    for (have_restarted, have_forgotten) in [(false, false), (true, false), (true, true)] {
         let mut rig = limited();
         let old = rig.disk.clone();
         rig.deploy(Plan::new(2, [output("limit", SURE)]));
         rig.answer(0, [set(7.0)]);
         rig.wait(3 * LEASE);
         assert_eq!(rig.written(), [(7.0, Rule)]);
-        rig.hosts.iter_mut().for_each(|host| host.remit = host.remit.filter(|_| !have_forgotten));
+        rig.hosts.iter_mut().for_each(|host| host.remit = host.remit.filter(|_| !have_restarted));
+        if have_forgotten {
+            rig.wipe_the_hosts_records();
+        }
         rig.restart(old);
         rig.wait(3 * START);
         let expected = if have_forgotten { vec![(1.5, Lapse)] } else { vec![] };

@@ -220,8 +220,9 @@ fn a_command_that_a_starts_failsafe_has_overwritten_is_given_again() {
     for (is_reached, restarts_again) in [(true, false), (false, false), (true, true), (false, true)] {
         let (mut rig, old_disk) = asked_blindly_after_a_lease();
         rig.reach_only(if is_reached { &[0] } else { &[] });
-        // Hosts that have not restarted would tell it that no fail-safe is owed.
+        // Hosts that have kept their disks would tell it that no fail-safe is owed.
         rig.hosts[0].remit = None;
+        rig.wipe_the_hosts_records();
         rig.restart(old_disk);
         rig.wait(START + LEASE);
         assert_eq!(rig.written(), [(0.0, Lapse)]);
