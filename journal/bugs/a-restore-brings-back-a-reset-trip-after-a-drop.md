@@ -6,6 +6,8 @@ Found by a tester (a model) who wrote none of the code, with [the check of memor
 
 **Cause.** The restored keepers lack the drop, and `Rows::follow` (`crates/edge/gateway/src/kept_rows.rs`) replaces the gateway's drops with those of each assignment. The row that began after the drop has never been set, so any older row that has been set replaces it.
 
-**Fix.** Open.
+**Fix.** A gateway remembers the stamp of each row that a drop has voided. If the state returns, its starts are stamped as the next change, so no older copy replaces them.
+
+**Cost.** One patch and one word when such a state returns. A gateway that restarts between the drop and the return still begins with an unset row.
 
 **Story.** [`a_restore_brings_back_a_reset_trip_after_a_drop`](../../testbed/checks/bugs/tests/restoring/a_restore_brings_back_a_reset_trip_after_a_drop.py)

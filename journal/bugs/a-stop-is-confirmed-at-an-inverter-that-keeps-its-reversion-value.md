@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `Witness::evidence` (`crates/edge/drivers/src/witness.rs`) goes by the limit and the power that are read after the write. Both were 0 already. What the inverter will revert to is no part of the evidence.
 
-**Fix.** Open. A running timer's reversion value could count as a `rival`.
+**Fix.** A reversion value that is read to be above the fail-safe contradicts the limit, as a power above it does.
+
+**Cost.** None. That register was being read already. A running timer's reversion value could count as a `rival`.
 
 **Test.** The story `a_stop_is_confirmed_at_an_inverter_that_keeps_its_reversion_value`, in `testbed/checks/bugs`.

@@ -6,6 +6,8 @@
 
 **Cause,** by reading. The tag changes only the fail-safe. `Port::standing` (`crates/edge/gateway/src/outputs/watching.rs`) takes any evidence from the version that first had the present value, so a reading from before the tag will do. `Port::judge` (`crates/control/utility/src/driver/port.rs`) asks for a new poll when an override's bounds change, but not when the fail-safe does.
 
-**Fix.** Open.
+**Fix.** A write that changes only the fail-safe needs new evidence, as a new value does. A home has taken one that lowers it only once it has polled since.
+
+**Cost.** `put --wait` waits for one more poll or read-back in that case.
 
 **Test.** The story `a_tag_is_confirmed_at_a_curtailed_home_that_has_not_polled`, in `testbed/checks/bugs`.

@@ -374,6 +374,9 @@ impl SentCommand {
     /// Takes the place of the gateway once the device has left the grid, so that its command raises no alarm until it is back.
     pub const BEFORE_A_REMOVAL: NodeId = NodeId(0);
 
+    /// Stands for each output of its device that has no record of its own.
+    pub const ANY_OUTPUT: &str = "";
+
     /// The record of an output that has no command in force.
     pub fn none(device: DeviceName, output: Arc<str>, stamp: u64, later: Later) -> SentCommand {
         SentCommand { device, output, stamp, in_force: None, number: None, is_interrupted: false, later }

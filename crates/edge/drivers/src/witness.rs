@@ -43,6 +43,8 @@ pub struct Witness {
     pub sight: (Sight, Duration),
     /// When its device last showed a sign of life, if it gives any. A logger that has lost its inverter keeps what it is written.
     pub alive: Option<Duration>,
+    /// What its timer would give it, if that is above its fail-safe.
+    pub reverts_to: Option<Number>,
     /// For an output that bounds it: the device's power, and when that was measured.
     power: Option<(Number, Duration)>,
     /// Its rating in kW, or else what it last produced with leave to. No maximum will do, since one wild reading would stay in that.
@@ -113,7 +115,7 @@ impl Witness {
             (Sight::Holds(value), at) if at >= arrived => (Standing::Seen, value),
             _ => return Evidence::default(),
         };
-        Evidence { at_best, value, rival: self.power_above(value, now), taken: None }
+        Evidence { at_best, value, rival: self.power_above(value, now).max(self.reverts_to), taken: None }
     }
 }
 

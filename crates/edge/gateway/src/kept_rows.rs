@@ -14,6 +14,8 @@ pub type Columns = Vec<(Arc<str>, Number)>;
 pub struct Rows {
     rows: ByDevice<SavedState>,
     drops: Drops,
+    /// The rows that had been set, and that a drop has voided in this start.
+    voided: ByDevice<SavedState>,
     /// Its permit is the latest of this start, unless that is in doubt.
     pub writer: Writer,
     edition: u64,
@@ -29,7 +31,13 @@ impl Rows {
     /// `boot` is random, and new at each start.
     pub fn new(on_disk: &[SavedState], boot: u64) -> Rows {
         let writer = Writer { start: (boot ^ boot >> 32) as u32, permit: None };
-        Rows { rows: on_disk.iter().cloned().collect(), drops: Drops::default(), writer, edition: 0 }
+        Rows {
+            rows: on_disk.iter().cloned().collect(),
+            drops: Drops::default(),
+            voided: ByDevice::default(),
+            writer,
+            edition: 0,
+        }
     }
 
     /// Rises with each change to any row.
@@ -57,6 +65,12 @@ impl Rows {
     /// Forgets the rows that these void, and takes no such row from now on.
     pub fn follow(&mut self, drops: &Drops) {
         self.drops.clone_from(drops);
+        for row in self.rows.iter().filter(|row| drops.voids(row) && row.stamp.is_set()) {
+            match self.voided.find_mut(&row.device, |it| it.name == row.name) {
+                Some(earlier) => *earlier = row.clone(),
+                None => self.voided.push(row.clone()),
+            }
+        }
         self.retain(|row| !drops.voids(row));
     }
 
@@ -66,14 +80,14 @@ impl Rows {
         self.edition += u64::from(self.rows.len() < before);
     }
 
-    /// Gives a state that has no row one that is unset.
+    /// Gives a state that has no row one that is unset. Or it follows the one that was voided, since the keepers may lose that drop.
     pub fn begin(&mut self, device: &DeviceName, name: &Arc<str>, starts: Columns, revision: Revision) {
-        self.put(SavedState {
-            device: device.clone(),
-            name: name.clone(),
-            columns: starts,
-            stamp: Stamp::unset(revision),
-        });
+        let mut stamp = Stamp::unset(revision);
+        if let Some(voided) = self.voided.find(device, |row| row.name == *name) {
+            stamp = voided.stamp.clone();
+            stamp.advance(self.writer, revision);
+        }
+        self.put(SavedState { device: device.clone(), name: name.clone(), columns: starts, stamp });
     }
 
     /// The row is then later than every copy that the gateway knows of, even if its values are the same.

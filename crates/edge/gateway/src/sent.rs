@@ -241,7 +241,8 @@ impl Witness {
     fn open(&mut self, name: OutputName, out: &mut Outside) {
         let ((device, output), me) = (name.clone(), NodeId::of(&out.name));
         let last = find(&out.disk.saved().commands, &device, &output);
-        let is_lost = self.lacks_a_record || last.is_some_and(|it| it.later == Later::Lost);
+        let known = last.or_else(|| find(&out.disk.saved().commands, &device, SentCommand::ANY_OUTPUT));
+        let is_lost = self.lacks_a_record || known.is_some_and(|it| it.later == Later::Lost);
         let later = if is_lost { Later::Lost } else { Later::OnDiskOf(me) };
         let last = last.cloned().unwrap_or_else(|| SentCommand::none(device, output, 0, later));
         save(SentCommand { later, ..last }, out);

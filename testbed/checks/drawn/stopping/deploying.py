@@ -1,17 +1,15 @@
 """Deploys, rollbacks, removals and moves, none of which may free a device unasked."""
 
-from collections.abc import Callable
 from random import Random
 
 from rig.files import write
-from rig.waiting import needs
 
 from .desk import PATIENCE_S, Desk, Outcome
 from .ledger import Ledger
 from .overriding import Overriding
 from .programs import NAMES, Edition, draw_edition
 from .tagging import FACTS, Tagging
-from .world import BUSES, GATEWAYS, MOVABLE, World, short
+from .world import BUSES, MOVABLE, World, short
 
 SHELVING = "--yes" + "".join(f" --shelve {it}" for it in FACTS)
 
@@ -59,8 +57,6 @@ class Deploying:
             self.world.bus_of[device], change = bus, self.ledger.save(outcome.began)
             self.overriding.spread(change, outcome)
             self.tagging.move(change, device)
-            # A lift can give an inverter that is on the move its old fail-safe.
-            self._await("the move", lambda: self.world.devices[device].written_by == self.world.socket(f"bus/{bus}"))
 
     def _install(self, rng: Random, line: str, edition: Edition) -> None:
         if not (outcome := self._send(rng, line)).is_saved:
@@ -72,19 +68,6 @@ class Deploying:
             self.tagging.shelve(change, outcome)
         if edition.name == "store" and before and before.mark() != edition.mark():
             self.overriding.narrow(change)
-            # An area that misses a change of `stop` keeps the older bounds under the next stop.
-            marked = self.world.record.computed
-            self._await("the deploy in force", lambda: all(marked(it, "mark") == edition.mark() for it in GATEWAYS))
-
-    def _await(self, what: str, has_come: Callable[[], bool]) -> None:
-        """Keeps clear of a known issue, by ending every fault until a change has arrived."""
-
-        def is_done() -> bool:
-            self.desk.faults.end_all()
-            return has_come()
-
-        if not self.world.has_known:
-            needs(is_done, what, PATIENCE_S)
 
     def _send(self, rng: Random, line: str) -> Outcome:
         answers = ["", "--yes", *[SHELVING] * self.can_shelve][rng.randrange(2) :]

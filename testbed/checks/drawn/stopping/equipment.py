@@ -120,9 +120,8 @@ class Cable(SocketClient):
 class OnModbus(Device):
     """A SunSpec inverter, of the model 103 or 701."""
 
-    def __init__(self, name: str, kind: int, can_be_deaf: bool) -> None:
+    def __init__(self, name: str, kind: int) -> None:
         super().__init__(name)
-        self.troubles = tuple(it for it in self.troubles if it != "deaf" or can_be_deaf)
         self.inverter = Logged(kind, self)
 
     def suffer(self, trouble: str) -> None:

@@ -38,8 +38,6 @@ class Tagging:
         row = f"bus/{self.world.bus_of[device]}" if fact == "isolated" else device
         key, way = rng.choice([*CREWS, *CREWS, "vpp"]), rng.choice(["command"] * 4 + ["api", "scada"])
         kw, seconds = rng.choice([0, 1, 2]) * (fact == "cap"), rng.choice([None] * 5 + [SHORT_S])
-        if not self.world.has_known and self._is_a_cut_home(row, kw):
-            return
         cells = {row.split("/")[0]: short(row)} | ({"kw": str(kw)} if fact == "cap" else {})
         if way == "scada" and fact == "tag":
             outcome, key, seconds = self.desk.by_scada(COILS[device], True), SCADA, None
@@ -95,11 +93,6 @@ class Tagging:
         for template in self.on_buses:
             if self.world.is_under(device, template.row):
                 self._bind(template, device, change)
-
-    def _is_a_cut_home(self, row: str, kw: float) -> bool:
-        """A known issue: a tag is confirmed at a home that is at that value already, and has not polled."""
-        home = self.world.home
-        return home is not None and self.world.is_under(home.name, row) and home.held() <= kw
 
     def _bind(self, template: Bound, device: str, change: int) -> Bound:
         binds = self.world.batch[device] <= LAST_BATCH["crew"]

@@ -97,7 +97,7 @@ class World(Network):
             return self.home
         if kind and name in INVERTERS and name not in MOVABLE:
             # A known issue: a stop is confirmed at a model 704 that is at 0 already, and keeps its reversion value.
-            return OnModbus(name, kind, kind == 103 or self.has_known)
+            return OnModbus(name, kind)
         gateways = GATEWAYS if name in MOVABLE else [f"bus/{self.bus_of[name]}"]
         return OnSocket(name, [self.socket(it) for it in gateways], has_own_timer, not (is_mute and self.has_known))
 

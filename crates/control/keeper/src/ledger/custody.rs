@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use poletop_language::{Grid, Number};
+use poletop_language::{Grid, Number, Program, Role};
 use poletop_plan::kept::{Drops, Memo, SavedState, Series};
 use poletop_plan::permit::{Later, LetGo, SentCommand};
 use poletop_plan::write::{Delivery, Sending};
@@ -222,8 +222,20 @@ impl Custody {
         )
     }
 
+    /// After a loss, to have no record of a device does not show that it was sent nothing. Only its gateway's word does.
+    fn doubt_what_was_sent(&mut self, device: &DeviceName, gateway: &str, content: &Content) {
+        let has_commands = |program: &Program| {
+            program.relations.iter().any(|it| it.role == Role::Hold && program.table_of(it) == Some(&device.table))
+        };
+        if self.roll_call.was_ever_called() && content.programs.checked().iter().any(has_commands) {
+            let lost = SentCommand::none(device.clone(), SentCommand::ANY_OUTPUT.into(), 0, Later::Lost);
+            self.commands.entry(device.clone()).or_insert((NodeId::of(gateway), vec![lost]));
+        }
+    }
+
     /// `at` has the number of a permit at the edit's entry, and its revision.
     pub fn edit(&mut self, edit: &Edit, at: (u64, Revision), content: &Content) {
+        let held = matches!(edit, Edit::Release(_) | Edit::Revoke(_)).then(|| self.holds.clone()).unwrap_or_default();
         match edit {
             Edit::Moving { taken, .. } => self.hold(taken, at, content),
             Edit::Removing { deploy, taken } => {
@@ -235,6 +247,11 @@ impl Custody {
             Edit::Settle { device, output, delivery } => self.settle(device, output, *delivery),
             Edit::Revoke(revocation) if revocation.revoked().is_some() => self.note_revoked(&revocation.name),
             _ => {}
+        }
+        for (device, hold) in held {
+            if !self.is_held(&device) {
+                self.doubt_what_was_sent(&device, &hold.gateway, content);
+            }
         }
     }
 
@@ -258,9 +275,12 @@ impl Custody {
             if self.writers.contains(&NodeId::of(gateway)) {
                 // If it is held already, the gateway that loses it now was never permitted it.
                 self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since, revision });
-            } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
+            } else if !self.holds.contains_key(device) {
+                self.doubt_what_was_sent(device, gateway, content);
                 // As when a holder is revoked.
-                self.free(device.clone(), revision);
+                if revoked.contains(&**gateway) {
+                    self.free(device.clone(), revision);
+                }
             }
         }
     }

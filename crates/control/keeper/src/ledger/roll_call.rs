@@ -258,6 +258,7 @@ impl Custody {
         for device in unexpected {
             if is_news && self.roll_call.withholds(&device) {
                 self.holds.insert(device.clone(), Hold { gateway: gateway.clone(), since, revision: Revision(0) });
+                self.writers.insert(NodeId::of(&gateway));
                 self.roll_call.account_for(device);
             }
         }

@@ -44,6 +44,8 @@ pub struct Port {
     pub left_at: Option<Number>,
     allowed: Allowed,
     bounded: Time,
+    /// When its fail-safe last fell. The device has a higher default until it polls.
+    tightened: Option<Time>,
     response: Option<Response>,
     /// The writes that it has said it has started, and when, from the last that a reading has followed.
     started: VecDeque<(Taken, Time)>,
@@ -107,6 +109,7 @@ impl Port {
             left_at: None,
             allowed: Allowed::ANYTHING,
             bounded: 0,
+            tightened: None,
             response: None,
             started: VecDeque::new(),
             witness: Witness::default(),
@@ -137,6 +140,9 @@ impl Port {
             if let Some((taken, _)) = self.started.back_mut().filter(|_| *is_current) {
                 *taken = Taken { version: write.version, value: write.value };
             }
+        }
+        if self.write.as_ref().is_some_and(|(last, _)| write.failsafe() < last.failsafe()) {
+            self.tightened = Some(now);
         }
         let since = self.write.as_ref().filter(|(last, _)| last.value == write.value).map_or(now, |(_, since)| *since);
         self.write = Some((write, since));
@@ -264,6 +270,7 @@ impl Port {
             _ if !self.is_a_control(write) => {
                 (polled > Some(*written)).then_some(Taken { version: write.version, value: write.value })
             }
+            _ if self.tightened.is_some() && polled <= self.tightened => None,
             Some(flow) => self.started.front().filter(|(_, at)| *at <= flow.start).map(|&(taken, _)| taken),
             None => self.started.back().map(|&(taken, _)| taken),
         };

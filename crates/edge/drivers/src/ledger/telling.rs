@@ -115,6 +115,11 @@ impl Ledger {
         self.learn(name, |entry| entry.findings.witness.sight = (sight, at));
     }
 
+    /// Nothing is told until the next sight has been noted.
+    pub fn note_reversion(&self, name: &OutputName, above_its_failsafe: Option<Number>) {
+        self.update(name, |entry| entry.findings.witness.reverts_to = above_its_failsafe);
+    }
+
     /// Nothing is told until the sight that shows it has been noted. A logger that has lost its inverter takes any write.
     pub fn note_taken(&self, name: &OutputName, taken: Taken) {
         self.update(name, |Entry { findings, arrived, .. }| {

@@ -85,6 +85,11 @@ pub trait Equipment {
     /// What the last poll showed to be in force. Nothing that was only acknowledged is in this.
     fn sight(&self, output: &str) -> Sight;
 
+    /// The limit that its timer was read to end in, if that is higher than this.
+    fn reverts_above(&self, _failsafe: Number) -> Option<Number> {
+        None
+    }
+
     /// What the output would hold if it were sent this value, after rounding and clamping.
     fn would_hold(&self, output: &str, value: Number) -> Option<Number>;
 

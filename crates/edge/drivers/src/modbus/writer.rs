@@ -399,6 +399,9 @@ impl Writer {
         for name in ledger.outputs_of(device) {
             let sight = self.output(&name).look(&name.1, equipment);
             self.note_taken(equipment, &name, sight);
+            let failsafe = ledger.newest(&name).and_then(|write| write.failsafe());
+            let failsafe = failsafe.filter(|_| *name.1 == *LIMIT && ledger.has_arrived(&name));
+            ledger.note_reversion(&name, failsafe.and_then(|it| equipment.reverts_above(it)));
             ledger.note_sight(&name, sight, now());
             self.output(&name).left.note_sight(sight);
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());

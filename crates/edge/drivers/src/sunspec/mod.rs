@@ -295,6 +295,10 @@ impl Equipment for Inverter {
         self.read_back(output).map_or(Sight::Missed, Control::sight)
     }
 
+    fn reverts_above(&self, failsafe: Number) -> Option<Number> {
+        self.read_back(LIMIT)?.reverts_above(failsafe)
+    }
+
     fn would_hold(&self, output: &str, value: Number) -> Option<Number> {
         Some(self.control(output)?.would_hold(value))
     }

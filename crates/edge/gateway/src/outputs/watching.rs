@@ -23,6 +23,7 @@ pub struct Watched {
     /// The first version of the run that this ends, and the least and the most of its values. A run has one plan.
     run: (u64, Number, Number),
     plan: Revision,
+    failsafe: Option<Number>,
     /// The driver has been told to leave it alone, and so forgets it.
     is_over: bool,
 }
@@ -66,9 +67,11 @@ impl Port {
             return;
         };
         let plan = self.obeyed.as_ref().map_or(last.revision, |it| it.revision.max(last.revision));
-        let (value, is_over) = (last.value, self.writer.is_left_alone);
+        let (value, failsafe, is_over) = (last.value, last.failsafe(), self.writer.is_left_alone);
         // Each command to a `hold` output is a run of its own, though it may repeat a value.
-        let is_new = |it: &Watched| it.present.0 != value || last.hold.is_some() && it.present.1 != last.version;
+        let is_new = |it: &Watched| {
+            (it.present.0, it.failsafe) != (value, failsafe) || last.hold.is_some() && it.present.1 != last.version
+        };
         let (present, run) = ((value, last.version, out.now), (last.version, value, value));
         match &mut self.watched {
             Some(watched) if is_over => watched.is_over = true,
@@ -78,17 +81,22 @@ impl Port {
                     watched.run = (watched.present.1, value, value);
                 }
             }
-            Some(Watched { present: before, run: (_, least, most), plan: its, is_over: false, .. })
-                if *its == plan && last.hold.is_none() && out.now < before.2 + RUN =>
-            {
-                (*before, *least, *most) = (present, value.min(*least), value.max(*most));
+            Some(Watched {
+                present: before,
+                run: (_, least, most),
+                plan: its,
+                failsafe: theirs,
+                is_over: false,
+                ..
+            }) if *its == plan && last.hold.is_none() && out.now < before.2 + RUN => {
+                (*before, *least, *most, *theirs) = (present, value.min(*least), value.max(*most), failsafe);
             }
             // The driver goes on with what it has seen since the override came.
             Some(watched) if !watched.is_over && self.bounding.is_overridden() => {
-                *watched = Watched { present, run, plan, ..*watched };
+                *watched = Watched { present, run, plan, failsafe, ..*watched };
             }
             watched => {
-                *watched = Some(Watched { evidence: Evidence::default(), present, run, plan, is_over });
+                *watched = Some(Watched { evidence: Evidence::default(), present, run, plan, failsafe, is_over });
                 self.writer.tell(Action::Watch { device: self.device.clone(), output: self.name.clone() }, out);
             }
         }

@@ -319,6 +319,13 @@ impl Control {
         self.layout.timer.is_some_and(|timer| !self.holds(timer, 0))
     }
 
+    /// The limit that its timer would give it, if that is read to be higher than this one.
+    pub fn reverts_above(&self, failsafe: Number) -> Option<Number> {
+        let (then, _) = self.layout.reversion.filter(|&(then, _)| !self.hides(then) && self.shows_a_timer())?;
+        let kw = self.layout.scale.to_value(read(&self.block, then));
+        (kw.to_f64() > failsafe.to_f64() + ROUNDING * self.layout.scale.amount.to_f64()).then_some(kw)
+    }
+
     pub fn sight(&self) -> Sight {
         if self.is_write_only() || self.memory.switch.never_shows() {
             Sight::Hidden
