@@ -35,6 +35,11 @@ pub struct Options {
     pub datagrams_per_s: Option<u32>,
     /// For how long after the boards are switched on it has no such limit.
     pub unlimited_for: std::time::Duration,
+    /// The limit ends this long after they are switched on.
+    pub limited_until: Option<std::time::Duration>,
+    /// Whether the limit is that of its cores, and not of its network. Each node then finds its timers as late as a datagram
+    /// would be, and a handshake costs as much as many of those.
+    pub is_felt: bool,
     /// Is told why a request of the scenario was refused. The record has only that it was.
     pub complain: Option<fn(&str)>,
     /// Only one area in this many keeps traces, so that the record of a large grid fits in memory.

@@ -68,10 +68,13 @@ impl Region {
         let next = [agenda.next_time(), plant.as_ref().map(Plant::next_time)];
         agenda.now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
         if let Some(plant) = plant {
+            if let Some(lateness) = machine.lateness(agenda.now) {
+                plant.set_real_time(agenda.now + lateness);
+            }
             plant.advance(agenda.now);
             while let Some((gateway, board, bytes)) = plant.poll_datagram() {
                 (agenda.now.0, gateway, board, &bytes).hash(packets);
-                if let Some(wait) = machine.carry(agenda.now) {
+                if let Some(wait) = machine.carry(agenda.now, &bytes) {
                     agenda.after(WIRE + wait, Event::FromGateway(gateway, board, bytes));
                 }
             }
@@ -149,7 +152,7 @@ impl Surroundings {
 
     pub fn send_datagram(&mut self, from: usize, datagram: Datagram) {
         (self.agenda.now.0, from, &datagram.bytes).hash(&mut self.packets);
-        match self.machine.carry(self.agenda.now) {
+        match self.machine.carry(self.agenda.now, &datagram.bytes) {
             Some(Duration::ZERO) => self.transmit(from, datagram),
             Some(wait) => self.agenda.after(wait, Event::Carried(from, datagram)),
             None => {}

@@ -59,7 +59,7 @@ impl World {
             let around = Surroundings {
                 agenda: Agenda::default(),
                 transport: Transport::new(network, directory.clone(), index, dead_links.clone()),
-                machine: Machine::new(options.datagrams_per_s, options.unlimited_for.into()),
+                machine: Machine::new(options),
                 random,
                 plant: Some(plant),
                 jobs: Vec::new(),

@@ -239,7 +239,7 @@ impl Clearance {
         true
     }
 
-    /// A question that is repeated goes to every host. In a queue it goes to the first, and to one other in turn.
+    /// A question that is repeated goes to every host. In a queue or a rest it goes to the first, and to one other in turn.
     pub fn advance(&mut self, hosts: &[Contact], out: &mut Outside) {
         self.wanted.take_if(|&mut (_, until)| until < out.now);
         let Some((first, _)) = self.wanted else {
@@ -258,7 +258,7 @@ impl Clearance {
         let others = hosts.iter().map(Contact::id).filter(|&host| self.repeats > 0 && host != first);
         let count = others.clone().count();
         let (skipped, most) = match out.links.queue() {
-            Queue::None => (0, count),
+            Queue::None if out.links.rest() < ASKING_GAP => (0, count),
             _ => (self.repeats as usize % count.max(1), 1),
         };
         for host in std::iter::once(first).chain(others.skip(skipped).take(most)) {

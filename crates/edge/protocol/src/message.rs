@@ -100,6 +100,8 @@ pub enum Message {
     Taken(Taken, Vec<(NodeId, Proof)>),
     /// From there to one of those, with the proof of each gateway.
     TakenBy(Taken, Vec<(NodeId, Proof)>),
+    /// The sender is short of time, and [rests](crate::link::Links::rest) for this long. Only [`link`](crate::link) sees this.
+    Rest(Age),
 }
 
 /// How slices spread. See the controller's `stock`.

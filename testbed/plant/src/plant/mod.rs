@@ -121,7 +121,7 @@ impl Plant {
 
     /// For a driver with a real clock. Each thing is still done at the time when it was due, but gateways are told how
     /// late that is, and hold back as overloaded ones do.
-    pub(crate) fn set_real_time(&mut self, now: Time) {
+    pub fn set_real_time(&mut self, now: Time) {
         self.field.real_time = now;
     }
 

@@ -118,6 +118,9 @@ impl Board {
         if let Some(edition) = self.disk.sync_shelf(time) {
             process.controller.handle_stored(edition);
         }
+        if let Some(lateness) = around.machine.lateness(time) {
+            process.controller.handle_backlog(now, lateness);
+        }
         let cells_before = process.controller.cells();
         let controller_due = process.controller.advance(now);
         process.processor.charge(TURN + CELL.mul_f64((process.controller.cells() - cells_before) as f64));

@@ -45,7 +45,8 @@ impl Together {
     pub fn run(self) -> Result<()> {
         let ending = &*self.ending;
         std::thread::scope(|scope| {
-            let spawn = |(file, started): (PathBuf, _)| {
+            let spawn = |(file, mut started): (PathBuf, Result<Daemon>)| {
+                started.iter_mut().for_each(Daemon::fall_due);
                 let stop_all = StopAll(ending);
                 std::thread::Builder::new().name("gateway".into()).spawn_scoped(scope, move || {
                     let _at_the_end = stop_all;

@@ -56,6 +56,12 @@ impl Outputs {
             }
         });
     }
+
+    /// Whether that while has run out for an output whose first answers have now come.
+    pub fn has_outlasted_its_permit(&self, now: Instant) -> bool {
+        let waits = |port: &Port| port.returning.wait.is_some_and(|it| !it.is_cleared) && port.has_long_lapsed(now);
+        self.ports.iter().any(|port| !port.has_had_an_answer && waits(port))
+    }
 }
 
 impl Port {

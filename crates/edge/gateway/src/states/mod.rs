@@ -117,6 +117,10 @@ impl States {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.states.iter().next().is_none()
+    }
+
     /// Says whether it was obeyed.
     pub fn obey(&mut self, output: &Output, command: &Command, evidence: Evidence, out: &mut Outside) -> bool {
         let may_be_set_early = |state: &State| {

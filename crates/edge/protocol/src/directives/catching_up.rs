@@ -93,7 +93,7 @@ impl Questions {
     pub fn due(&self, gap: Duration, links: &Links) -> Instant {
         let gap = match links.queue() {
             Queue::None if self.needed > self.last => REPEAT,
-            Queue::None => gap,
+            Queue::None => gap.max(links.rest()),
             _ if self.needed > self.last => ASKING_GAP,
             _ => LONGEST_ASKING_GAP,
         };

@@ -18,6 +18,8 @@ impl Host {
     /// Takes a note from the child at this place.
     pub fn hear(&mut self, place: usize, sender: Sender, note: Note, post: &impl Post) -> Result<(), Stranger> {
         let (Some(at), Header::Up(up)) = (self.caller(place, sender.id), note.header) else { return Err(Stranger) };
+        let is_in = !self.places[place].is_gateway || self.take_turn(up, post);
+        let up = if is_in { up } else { Up { kind: Kind::Reply, is_chosen: false, ..up } };
         let up = if self.leaves_it_to_a_twin(up, post) { Up { kind: Kind::Reply, ..up } } else { up };
         if note.frame.is_none() && self.places[place].is_gateway {
             let has_restarted = self.table.held(place).map(|held| held.boot != sender.boot);

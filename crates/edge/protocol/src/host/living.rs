@@ -53,7 +53,7 @@ impl Host {
     /// This node is at work under some other plan, and does not have this one.
     pub fn hear_no_such_part(&mut self, place: usize, from: NodeId, now: Instant) {
         if self.caller(place, from).is_some() {
-            self.change_life(place, now, |life| life.until = life.until.max(now + LACK_LIFE));
+            self.count_as_alive(place, now + LACK_LIFE, now);
             self.tell_of_life(place, now);
         }
     }
@@ -97,7 +97,7 @@ impl Host {
     /// This gateway's last frame is of another tree, and counts until then.
     pub fn hear_of_a_frame(&mut self, gateway: NodeId, until: Instant, now: Instant) {
         if let Some(place) = self.place_of(gateway) {
-            self.change_life(place, now, |life| life.until = life.until.max(until));
+            self.count_as_alive(place, until, now);
         }
     }
 
@@ -162,9 +162,13 @@ impl Host {
         } else if now >= self.places[place].due || self.table.held(place).is_none() {
             // Otherwise a frame has overtaken that word.
             let until = now + time.under(self.rhythm.timing).min(LACK_LIFE.max(self.rhythm.limit));
-            self.change_life(place, now, |life| life.until = life.until.max(until));
+            self.count_as_alive(place, until, now);
         }
         Ok(())
+    }
+
+    pub(super) fn count_as_alive(&mut self, place: usize, until: Instant, now: Instant) {
+        self.change_life(place, now, |life| life.until = life.until.max(until));
     }
 
     /// Outputs may be about to take the answer that does without it, so a sign of life does not wait for a renewal.

@@ -4,6 +4,7 @@
 //! computes from the `table` and calls [`Host::offer`]. [`Host::send`] then answers each `caller` that is due, and passes
 //! frames on to the twins in a `mirror`. Only `offer` and the methods that say so look at every child.
 
+mod admitting;
 mod answering;
 mod caller;
 mod earliest;
@@ -52,6 +53,16 @@ pub trait Post: crate::edge::Post {
     /// When anything last came from that node.
     fn heard(&self, node: NodeId) -> Instant;
     fn ping(&mut self, node: NodeId);
+
+    /// Whether the node has time for another site, which has waited this long since that was last asked.
+    fn has_room(&self, _waited: Duration) -> bool {
+        true
+    }
+
+    /// The longest [rest](crate::edge::Post::rest) of any node that it hears.
+    fn longest_rest(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A part, as far as its hosts' traffic goes.
@@ -143,6 +154,9 @@ pub struct Host {
     has_told: bool,
     /// When it last called a child that was overdue.
     last_call: Instant,
+    /// Until when the site counts as let in, and when it was last put off since.
+    admitted_until: Instant,
+    put_off: Instant,
 
     /// Until when some child counts on it.
     used_until: Instant,
@@ -218,6 +232,8 @@ impl Host {
             repeat_at: Instant::NEVER,
             has_told: false,
             last_call: Instant::LONG_AGO,
+            admitted_until: Instant::LONG_AGO,
+            put_off: Instant::NEVER,
             used_until: Instant::LONG_AGO,
             first_until: Instant::LONG_AGO,
             counted_until: Instant::LONG_AGO,

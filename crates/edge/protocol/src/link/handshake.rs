@@ -80,8 +80,11 @@ impl Links {
         if !self.peers.get(&to).is_some_and(|peer| peer.has_address) || self.revoked.contains(&to) {
             return;
         }
-        let now = self.now;
+        let (now, rest) = (self.now, self.rest());
         if self.peers[&to].dial.as_ref().is_none_or(|dial| now - dial.made >= HELLO_LIFE) {
+            if !self.take_turn_to_dial(to) {
+                return;
+            }
             let (index, introduction) = (self.new_index(), self.introduction());
             let (first, handshake) = self.security.initiate(&introduction);
             let hello = [&[HELLO][..], &index, &first].concat();
@@ -93,7 +96,7 @@ impl Links {
             }
         }
         let Some(dial) = &mut self.peer(to).dial else { return };
-        if now - dial.sent >= if is_alive { FIRST_REDIAL } else { dial.gap } {
+        if now - dial.sent >= rest.max(if is_alive { FIRST_REDIAL } else { dial.gap }) {
             (dial.sent, dial.gap) = (now, (dial.gap * 2).min(LONGEST_REDIAL));
             dial.was_challenged = false;
             let bytes = dial.hello.clone();

@@ -105,6 +105,10 @@ impl Ration {
             self.reading.charge(now, self.time_for(weight));
             return sizes().all(|words| words <= self.expected.most_words + SPARE_WORDS);
         }
+        // Every datagram may have one, and has been charged for its bytes.
+        if let Message::Rest(_) = message {
+            return true;
+        }
         let Message::Note(note) = message else {
             self.reading.charge(now, self.time_for(MESSAGE_WEIGHT));
             return cost_of_request(message).is_none_or(|cost| self.requests.take(now, cost));

@@ -99,6 +99,13 @@ impl Child {
         self.unechoed.map(|unechoed| unechoed.since)
     }
 
+    /// A host that has no room is as silent as a dead one. So every other try goes to each host in turn.
+    pub(super) fn hosts_while_resting(&mut self, now: Instant) -> Ranks {
+        let tries_another = now - self.heard > PATIENCE && self.number % 2 == 1;
+        self.turn = self.turn.wrapping_add(tries_another.into());
+        Ranks::from_iter([if tries_another { self.turn % self.hosts.len() } else { self.chosen }])
+    }
+
     /// Pays for those that are not free. A link that is filling grows longer, and so has room for fewer copies.
     pub(super) fn choose_hosts(&mut self, kind: Kind, schedule: &Schedule, post: &impl Post) -> Ranks {
         let now = post.now();

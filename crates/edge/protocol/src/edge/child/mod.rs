@@ -126,6 +126,7 @@ pub struct Child {
     lacked_plan: Instant,
     /// See [`Child::begin_quietly`].
     is_its_host_alive: bool,
+    is_taking_over: bool,
     is_retiring: bool,
     /// See [`Child::set_passing_news_on`].
     is_passing_news_on: bool,
@@ -212,6 +213,7 @@ impl Child {
             answered: Instant::NEVER,
             lacked_plan: Instant::LONG_AGO,
             is_its_host_alive: false,
+            is_taking_over: false,
             is_retiring: false,
             is_passing_news_on: false,
             offered: None,
@@ -242,7 +244,7 @@ impl Child {
 
     /// This host has just answered under the plan before. If it gives no echo at first, it is waiting for the rest of the scope.
     pub fn begin_quietly(&mut self, host: NodeId) {
-        self.is_its_host_alive = self.host() == Some(host);
+        (self.is_its_host_alive, self.is_taking_over) = (self.host() == Some(host), true);
     }
 
     /// This host is alive, and does not have the plan.

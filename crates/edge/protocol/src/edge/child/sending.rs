@@ -38,7 +38,7 @@ impl Child {
 
         let kind = match timer {
             Timer::Call | Timer::Copy => Kind::Reply,
-            _ if self.asks_in_vain() => Kind::Urgent,
+            _ if self.asks_in_vain() || schedule.rest > TICK => Kind::Urgent,
             Timer::News => Kind::News,
             Timer::Echo | Timer::Alarm => Kind::Urgent,
             _ if self.takes_the_alarms_place(&schedule, now) => Kind::Urgent,
@@ -48,7 +48,9 @@ impl Child {
         let mut ranks = Ranks::new();
         if kind != Kind::Reply {
             self.pay(timer, now);
-            if self.asks_in_vain() && !schedule.is_overloaded() {
+            if schedule.rest > TICK && !self.is_retiring {
+                ranks = self.hosts_while_resting(now);
+            } else if self.asks_in_vain() && !schedule.is_overloaded() {
                 ranks.extend(0..self.hosts.len());
             } else if !self.is_retiring {
                 ranks = self.choose_hosts(kind, &schedule, post);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::{Change, Child, Role};
 use crate::edge::{Awaiting, Heard, Peers, Post, Queue, Rhythm, Schedule};
-use crate::timing::{PACE, PATIENCE, RETRY, SECOND_OPINION, SOONEST, TICK};
+use crate::timing::{HANDOVER, PACE, PATIENCE, RETRY, SECOND_OPINION, SOONEST, TICK};
 use crate::{Frame, Instant, Places};
 
 /// Every reason to send. Of those that are due, the first counts.
@@ -59,8 +59,15 @@ impl Child {
         let (hop, descent) = self.way(post);
         let (queue, lag) = post.congestion((self.role == Role::Gateway).then_some(Peers::Hosts));
         let usual = self.rhythm(post).of_child(hop, descent);
-        let schedule = Schedule { queue, lag, patience: usual.patience + lag, ..usual };
+        let rest = if self.has_no_lease_to_save(post.now()) { post.rest() } else { Duration::ZERO };
+        let schedule = Schedule { queue, lag, rest, patience: usual.patience + lag, ..usual };
         self.host().map_or(schedule, |host| Schedule { full_from: post.full_from(host), ..schedule })
+    }
+
+    /// The leases of the tree before may hang on a new one's first answer.
+    fn has_no_lease_to_save(&self, now: Instant) -> bool {
+        let is_awaited = self.is_taking_over && self.answer.is_none() && now - self.answered < HANDOVER * 3;
+        self.role == Role::Gateway && now - self.answers_oldest() >= self.timing.lease() && !is_awaited
     }
 
     /// For a gateway whose oldest reading is from a meter that is slower than a tick: when that will measure again.
@@ -120,7 +127,9 @@ impl Child {
         // A round trip is measured only by replies. So one that is long may be out of date, once none has come for two of them.
         let is_unheard = self.sent_at() - self.heard > PATIENCE.max(schedule.hop * 2);
         let hold_off = if is_unheard { schedule.hold_off().min(RETRY) } else { schedule.hold_off() };
-        let time = time.max(self.sent_at() + hold_off.max(gap));
+        // A call is its turn.
+        let rest = if timer == Timer::Call { Duration::ZERO } else { schedule.rest };
+        let time = time.max(self.sent_at() + hold_off.max(gap).max(rest));
         Some(if matches!(timer, Timer::Echo | Timer::Alarm) { time.max(self.may_try_from(schedule)) } else { time })
     }
 
