@@ -18,5 +18,6 @@ def is_known(question: str, rival: Rival) -> bool:
         "another_teams_view_turns_scadas_over_voltage_invalid": (
             relation in PRIVATE and rival.has_had(rf"^(view |state |alarm )?{relation}\(")
         ),
+        "a_dropped_hold_output_is_overdue_for_its_programs_lease": question == "status" and rival.has_had(r" hold\.$"),
     }
     return any(stories.values())

@@ -9,7 +9,7 @@ from typing import Any
 
 from rig.modbus import ModbusMaster
 
-from .first import FACTS, FEEDERS, INVERTERS, PRIVATE, SAGGING, Meaning
+from .first import FACTS, FEEDERS, INVERTERS, OUT_OF_RANGE, PRIVATE, SAGGING, Meaning
 from .twin import Twin
 
 # The columns that the first program declares. The other's may add to them.
@@ -79,7 +79,9 @@ def why_then(inverter: str, twin: Twin) -> object:
 def status(rival: str, twin: Twin) -> object:
     answer = _json(twin, "status")
     alarms = [it for it in answer["alarms"] if rival not in str(it)]
-    return [alarms, *_only("held overdue outdated_devices lacking override_count troubles", answer)]
+    # The stop leaves an output of the other program's running, if that has no `stop` value.
+    lacking = [it for it in answer["lacking"] if "RUNNING" not in it]
+    return [alarms, lacking, *_only("held overdue outdated_devices override_count troubles", answer)]
 
 
 def alarms(rival: str, twin: Twin) -> list[list[str]]:
@@ -145,6 +147,9 @@ def all_questions(meaning: Meaning, rival: str) -> list[Question]:
         *(Question(f"overrides {it}", partial(override, it), lambda it: not it[0]) for it in meaning.at_most),
         *(Question(f"SCADA {it[0]} {it[1]}", partial(scada, n)) for n, it in enumerate(points(meaning))),
     ]
+    # An input is shared, and the other program's range may admit a reading that the first's does not.
+    if OUT_OF_RANGE in meaning.pu.values():
+        questions = [it for it in questions if it.name.split()[1:2] != ["voltage"]]
     # Losing its sensor does not clear an alarm, so what is listed then depends on when the historian last looked.
     if len(read) == len(meaning.pu):
         sags = SAGGING in meaning.pu.values()
