@@ -57,7 +57,7 @@ use crate::rollout::Turns;
 use crate::saves::Saves;
 use crate::trail::Trail;
 use crate::whole::Reach;
-use crate::{Instant, Source, Write};
+use crate::{Action, Instant, Source, Write};
 
 #[derive(Clone, Debug, Default)]
 pub struct Outputs {
@@ -204,6 +204,22 @@ impl Outputs {
 
     pub fn in_force(&self) -> impl Iterator<Item = &Write> {
         self.ports.iter().filter_map(|port| port.last())
+    }
+
+    /// Says whether the driver is still to have it. A later plan may have come in the same turn as an unnumbered fail-safe was made.
+    pub fn bring_up_to_date(&self, action: &mut Action) -> bool {
+        let (Action::Write(write) | Action::WriteUnlessHigher(write) | Action::EndLease { write, .. }) = action else {
+            return true;
+        };
+        let port =
+            write.is_unnumbered().then(|| self.ports.find(&write.device, |it| it.is(&write.device, &write.output)));
+        let Some(port) = port.flatten() else { return true };
+        if port.last().is_some_and(|last| last.lease.is_some() && last.revision > write.revision) {
+            return false;
+        }
+        let same = port.failsafe_due().filter(|&(_, failsafe)| port.bounding.allowed.bound(failsafe) == write.value);
+        write.revision = same.map_or(write.revision, |(revision, _)| revision.max(write.revision));
+        true
     }
 
     /// The last command, or `Failsafe` once that is too old.
@@ -408,6 +424,8 @@ impl Port {
             self.floor = self.floor.max(revision);
         }
         (self.assigned, self.scheduled.lacks_its_rows) = (Some((revision, kind.clone())), false);
+        // The plan may have come early, and no write of this start has the disk's fail-safe.
+        self.kept_failsafe = self.kept_failsafe.or(self.writer.owed.filter(|&(_, owed)| self.is_looser_than(owed)));
         // The disk may be old, and the last start may have got as far as this plan.
         self.writer.owed = self.writer.owed.map(|owed| self.assigned_failsafe().unwrap_or(owed));
     }

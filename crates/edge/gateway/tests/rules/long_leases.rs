@@ -71,6 +71,17 @@ fn a_start_that_has_answers_and_no_permit_to_obey_them_soon_writes_the_failsafe(
 }
 
 #[test]
+fn a_plan_that_comes_ahead_of_an_override_ends_the_last_starts_lease_in_no_looser_failsafe() {
+    let mut rig = controlled(true);
+    upgrade(&mut rig, true);
+    rig.name(&crate::overrides::at_most(1.5));
+    rig.deploy(Plan::new(2, [leased("limit", 4.0)]));
+    rig.wait(START * 2);
+    let written = rig.written();
+    assert!(!written.is_empty() && written.iter().all(|&(value, _)| value == 1.5), "{written:?}");
+}
+
+#[test]
 fn a_deploy_ends_a_lease_that_the_last_start_has_left() {
     let mut rig = controlled(true);
     upgrade(&mut rig, true);
@@ -120,4 +131,24 @@ fn an_output_hopes_for_a_gateway_no_longer_than_under_the_usual_lease() {
     assert!(rig.written().is_empty());
     rig.wait(ms(2_100));
     assert_eq!(rig.written(), [(1.5, Failsafe)]);
+}
+
+#[test]
+fn known_issue_a_new_start_changes_no_value_on_older_readings_than_the_last_start_had() {
+    let steps_back = |restarts: bool| {
+        let mut rig = controlled(true);
+        rig.wait(START);
+        rig.answer(0, [set(2.0)]);
+        if restarts {
+            rig.restart(rig.disk.clone());
+            note_timer(&mut rig, true);
+        }
+        rig.wait(START * 2);
+        rig.written();
+        rig.answer(1, Answer { age: START * 2 + ms(500), ..[set(9.0)].into() });
+        rig.written().contains(&(9.0, Rule))
+    };
+    assert!(!steps_back(false));
+    poletop_known::Issue { measure: "writes on older readings", right: 0.0, worst: 1.0 }
+        .counts(steps_back(true).into());
 }

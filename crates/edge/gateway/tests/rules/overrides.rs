@@ -55,7 +55,7 @@ impl Rig {
         self.say(0, Message::Directives(DirectiveTalk::Give(Given::Manifest(plan.manifest()))));
     }
 
-    fn name(&mut self, piece: &Directive) {
+    pub fn name(&mut self, piece: &Directive) {
         self.save(|manifest| {
             piece.saved.into_iter().for_each(|save| manifest.coverage.add(save));
             manifest.overrides.push(Named { piece: piece.name(), gateways: Vec::new() });
@@ -312,6 +312,27 @@ fn a_plan_that_comes_early_loosens_neither_a_value_nor_a_failsafe() {
             (0..10).for_each(|_| rig.compute(value));
             assert_eq!(rig.equipment(), [value, failsafe]);
         }
+    }
+}
+
+/// They are read in one turn, as after a pause.
+#[test]
+fn a_failsafe_that_a_later_plan_overtakes_before_the_driver_has_it_is_not_written_under_the_earlier() {
+    for failsafe in [1.5, 0.5] {
+        let mut rig = limited();
+        rig.keepers.permits_left = 0;
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+        let before = rig.writes.len();
+        let piece = at_most(1.0).seal(seal_of("keeper"));
+        rig.hosts[0].links.send(id(GATEWAY), Message::Directives(DirectiveTalk::Give(Given::Piece(piece))));
+        for revision in [2, 3] {
+            let plan = Plan::new(revision, [leased("limit", if revision == 3 { failsafe } else { 1.5 })]);
+            rig.hosts[0].links.send(id(GATEWAY), plan.message());
+        }
+        rig.wait(ms(1));
+        let written = Vec::from_iter(rig.writes[before..].iter().map(|(_, it)| (it.value.to_f64(), it.revision.0)));
+        assert_eq!(written, [(failsafe.min(1.0), 3)]);
     }
 }
 

@@ -3,7 +3,8 @@
 use poletop_gateway::Source::{self, Failsafe, Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::overrides::Stop;
-use poletop_plan::{Command, OutputKind, Take};
+use poletop_plan::write::OwnTimer;
+use poletop_plan::{Command, OutputKind, Take, Timing};
 use poletop_protocol::timing::TICK;
 
 use crate::host::{Plan, output};
@@ -181,6 +182,25 @@ fn a_program_that_leaves_before_it_has_spoken_bounds_the_others_until_they_are_o
     rig.deploy(plan("main", 4, 9.0));
     assert_eq!(rig.claim(400, &[(2, set(8.0))]), []);
     assert_eq!(rig.claim(400, &[(4, set(1.0))]), [(1.0, Rule)]);
+}
+
+/// The new start has written nothing, since it has left a long lease to the device.
+#[test]
+fn a_removal_that_comes_ahead_of_an_override_loosens_no_failsafe_after_a_restart() {
+    let timing = Timing::declared(ms(60_000), ms(2_000)).unwrap();
+    let slow = |plan| Plan { timing, ..plan };
+    let mut rig = Rig::new(Plan { beside: vec![slow(main())], ..slow(both(0.0)) });
+    assert_eq!(rig.claim(1_000, &[(1, set(5.0)), (2, set(8.0))]).pop(), Some((5.0, Rule)));
+    rig.keepers.permits_left = 0;
+    rig.reach_only(&[]);
+    rig.restart(rig.disk.clone());
+    rig.gateway.handle_own_timer(crate::host::device(), Some(OwnTimer::default()));
+    rig.reach_only(&[0, 1, 2]);
+    rig.wait(ms(3_000));
+    assert_eq!(rig.written(), []);
+    rig.name(&at_most(0.0));
+    rig.deploy(slow(plan("main", 3, 1.5)));
+    assert_eq!(rig.written(), [(0.0, Lapse)]);
 }
 
 #[test]
