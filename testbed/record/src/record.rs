@@ -90,6 +90,10 @@ impl Saved {
         [&self.program].into_iter().chain(&self.beside)
     }
 
+    pub fn halted(&self) -> impl Iterator<Item = &ProgramText> {
+        self.programs().filter(|it| poletop_language::Halt::split(&it.text).1.is_some())
+    }
+
     /// Those that are well formed.
     pub fn checked(&self) -> Vec<Program> {
         self.programs().filter_map(|it| poletop_language::check(&it.name, &it.text).ok()).collect()

@@ -1,8 +1,10 @@
 //! What each revision must hold, worked out from the operators' requests alone, with no help from the keepers.
+//!
+//! Only their halts and resumes are taken from them. Each may change nothing but the halt at the end of a program's text.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{Grid, Program, ProgramName, check, leave, program_name};
+use poletop_language::{Grid, Halt, Program, ProgramName, check, leave, program_name};
 use poletop_plan::Revision;
 use poletop_scenario::{ProgramText, Request};
 
@@ -47,6 +49,14 @@ impl Replay {
         self.in_force.as_ref()
     }
 
+    /// `None` unless it differs from the text in force only by its halt.
+    fn halt_or_resume(&mut self, text: &str) -> Option<&Saved> {
+        let (_, own) = self.programs.get_mut(&program_name(text))?;
+        (Halt::split(&own.text).0 == Halt::split(text).0).then(|| own.text = text.to_owned())?;
+        self.begin_again();
+        self.in_force.as_ref()
+    }
+
     pub fn programs(&self) -> impl Iterator<Item = &Program> {
         self.programs.values().map(|(program, _)| program)
     }
@@ -74,7 +84,8 @@ fn change<'a>(fact: &Request, mut programs: impl Iterator<Item = &'a Program>, g
 
 impl Record {
     /// Fills in `revisions` from the requests, by id, that the keepers answered as saved or list in their history.
-    pub fn replay(&mut self, requests: &BTreeMap<String, Request>) {
+    /// `halts` has the texts that they deployed by themselves.
+    pub fn replay(&mut self, requests: &BTreeMap<String, Request>, halts: &[(Revision, String)]) {
         self.set_overrides_apart(requests);
         let schedule = |(id, request): (&String, &Request)| {
             let Request::Schedule { relation, file } = request else { return None };
@@ -89,7 +100,15 @@ impl Record {
             }
         }
         let mut replay = Replay::default();
-        let content = |(revision, id)| Some((revision, replay.apply(requests.get(id)?)?.clone()));
-        self.revisions = saved.into_iter().filter_map(content).collect();
+        let content = |&revision: &Revision| {
+            let halts = halts.iter().filter(|it| it.0 == revision);
+            let content = match saved.get(&revision) {
+                Some(&id) => replay.apply(requests.get(id)?).cloned(),
+                None => halts.fold(None, |last, (_, text)| replay.halt_or_resume(text).cloned().or(last)),
+            };
+            Some((revision, content?))
+        };
+        let all = BTreeSet::from_iter(saved.keys().chain(halts.iter().map(|(revision, _)| revision)));
+        self.revisions = all.into_iter().filter_map(content).collect();
     }
 }

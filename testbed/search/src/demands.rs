@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use poletop_language::Number;
+use poletop_language::{Halt, Number};
 use poletop_plan::{Command, Output, Revision};
 use poletop_protocol::Trace;
-use poletop_record::{Answer, Record, Source};
-use poletop_scenario::{PlantEvent, cells};
+use poletop_record::{Answer, Record, Saved, Source};
+use poletop_scenario::{PlantEvent, ProgramText, cells};
 use poletop_verify::Verdict;
 
 use crate::{Temper, Trial, refusals};
@@ -31,6 +31,7 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     {
         unmet.push(format!("`{} {}` is valid, and was refused at {}", refused.verb, refused.what, refused.answered));
     }
+    unmet.extend(first_needless_halt(record));
     unmet.extend(first_double_jump(trial, record));
     match trial.temper {
         Temper::Gentle => unmet.extend(first_failsafe(record)),
@@ -38,6 +39,23 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
         Temper::Rough => {}
     }
     unmet
+}
+
+/// A halt is saved just ahead of the change that needs it, and a resume soon after the one that allows it.
+fn first_needless_halt(record: &Record) -> Option<String> {
+    let can_run = |halted: &ProgramText, saved: &Saved| {
+        let text = Halt::split(&halted.text).0.to_owned();
+        !refusals::is_invalid_with_its_facts(&Saved::alone(ProgramText { text, ..halted.clone() }, saved.grid.clone()))
+    };
+    let all = Vec::from_iter(&record.revisions);
+    all.iter().enumerate().find_map(|(at, (revision, saved))| {
+        let is_new =
+            |it: &&ProgramText| !all[..at].last().is_some_and(|(_, before)| before.programs().any(|own| own == *it));
+        let next = all.get(at + 1).map(|(_, next)| next);
+        let mut halted = saved.halted().filter(|it| is_new(it) || next.is_none());
+        let needless = halted.find(|it| can_run(it, next.unwrap_or(saved)))?;
+        Some(format!("a halt: revision {revision} has {} halted, though it can run", needless.name))
+    })
 }
 
 fn first_failsafe(record: &Record) -> Option<String> {

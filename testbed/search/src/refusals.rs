@@ -2,12 +2,13 @@
 //!
 //! A random program of the second edition is known to be valid only with the first facts. A later fact may, for example,
 //! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
-//! hold an output which a deploy declares `hold`. Where programs come and go, a request may also be about one that is not there.
+//! hold an output which the change would let go: by declaring it `hold`, or by dropping it where no program has ever claimed it.
+//! Where programs come and go, a request may also be about one that is not there.
 
 use poletop_language::{LIMIT, Model, Program, Relation, Role, Stop};
-use poletop_record::{Answer, Operation, Record, Replay, Saved};
+use poletop_record::{Answer, Operation, OverrideRequest, Record, Replay, Saved};
 use poletop_reference::Reference;
-use poletop_scenario::{Happening, Overriding, Request, Scenario};
+use poletop_scenario::{Happening, Overriding, Request, Scenario, cells};
 
 /// Whether the request would have made some revision invalid that may have been in force while it was being judged.
 pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bool {
@@ -23,7 +24,7 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
     let most = history.iter().take_while(|(it, _)| it.sent <= refused.answered).count();
     (fewest..=most).any(|saved| {
         let mut replay = Replay::default();
-        history[..saved].iter().for_each(|(_, earlier)| _ = replay.apply(earlier));
+        let earlier = Vec::from_iter(history[..saved].iter().filter_map(|(_, it)| replay.apply(it).cloned()));
         let is_about_nothing = match request {
             Request::Remove(name) => replay.programs().all(|program| program.name != *name),
             Request::Put { relation, .. } | Request::Delete { relation, .. } => {
@@ -35,7 +36,11 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
         is_about_nothing
             || replay.apply(request).is_some_and(|saved| match request {
                 Request::Schedule { file, .. } => crate::schedules::does_not_fit(file, saved),
-                _ => is_invalid_with_its_facts(saved) || escapes_a_stop(saved, record, refused),
+                _ => {
+                    is_invalid_with_its_facts(saved)
+                        || escapes_a_stop(saved, record, refused)
+                        || may_be_stopped(record, refused) && drops_an_unclaimed_device(&earlier, saved)
+                }
             })
     })
 }
@@ -51,7 +56,7 @@ fn requests_of(scenario: &Scenario) -> Vec<Request> {
     scenario.first_deploys().into_iter().chain(later).collect()
 }
 
-fn is_invalid_with_its_facts(saved: &Saved) -> bool {
+pub fn is_invalid_with_its_facts(saved: &Saved) -> bool {
     saved.checked().iter().any(|program| {
         !Model::bind(program, &saved.grid).is_ok_and(|model| Reference::prepare(program, &model).is_ok())
     })
@@ -60,9 +65,51 @@ fn is_invalid_with_its_facts(saved: &Saved) -> bool {
 fn escapes_a_stop(saved: &Saved, record: &Record, refused: &Operation) -> bool {
     let relations = |saved: &Saved| saved.checked().into_iter().flat_map(|it| it.relations);
     let mut overrides = record.run.overrides.iter().filter(|it| it.operation.sent <= refused.answered);
-    let is_stopped = |it: &Relation| matches!(it.stop, Stop::At(_)) || it.name == LIMIT && it.role == Role::Plain;
-    let stopped = record.revisions.values().flat_map(relations).filter(is_stopped);
+    let stopped = record.revisions.values().flat_map(relations).filter(is_always_stopped);
     let stopped = Vec::from_iter(stopped.map(|it| it.name));
     overrides.any(|it| matches!(&it.asked, Overriding::Override(terms) if terms.is_a_stop()))
         && relations(saved).any(|it| it.role == Role::Hold && stopped.contains(&it.name))
+}
+
+fn may_be_stopped(record: &Record, refused: &Operation) -> bool {
+    let all = || record.run.overrides.iter();
+    let is_lifted = |stop: &Operation, of: &str| {
+        all().any(|OverrideRequest { operation: lift, asked }| {
+            matches!((asked, lift.answer), (Overriding::Lift { name }, Answer::Saved(_)) if name == of)
+                && stop.answered <= lift.sent
+                && lift.answered < refused.sent
+        })
+    };
+    all().any(|OverrideRequest { operation, asked }| {
+        matches!(asked, Overriding::Override(terms) if terms.is_a_stop() && !is_lifted(operation, &terms.name))
+            && operation.answer != Answer::Refused
+            && operation.sent <= refused.answered
+    })
+}
+
+/// A stop reaches such a device only while some program declares the output. One that was ever claimed stays in the plan.
+fn drops_an_unclaimed_device(earlier: &[Saved], after: &Saved) -> bool {
+    let Some(before) = earlier.last() else { return false };
+    let has_claimed = |saved: &Saved, output: &str, device: &str| {
+        saved.checked().iter().filter(|it| it.output(output).is_some()).any(|program| {
+            let model = Model::bind(program, &saved.grid).ok();
+            let reference = model.as_ref().and_then(|model| Reference::prepare(program, model).ok());
+            reference.is_some_and(|it| it.failsafe(output, device).is_some())
+        })
+    };
+    let is_dropped = |it: &&Relation| after.checked().iter().all(|program| program.output(&it.name).is_none());
+    before.checked().iter().any(|program| {
+        program.relations.iter().filter(|it| is_always_stopped(it)).filter(is_dropped).any(|output| {
+            let Some(table) = program.table_of(output) else { return false };
+            let mut devices = cells(&before.grid, table, ["id"]).into_iter();
+            devices.any(|[id]| {
+                after.grid.find(table, "id", id).is_some()
+                    && !earlier.iter().any(|it| has_claimed(it, &output.name, id))
+            })
+        })
+    })
+}
+
+fn is_always_stopped(output: &Relation) -> bool {
+    matches!(output.stop, Stop::At(_)) || output.name == LIMIT && output.role == Role::Plain
 }

@@ -34,6 +34,8 @@ pub struct Operator {
     /// By id.
     pub requests: BTreeMap<String, Request>,
     pub history: Option<Vec<HistoryEntry>>,
+    /// The texts that the keepers deployed by themselves, which come with the history.
+    pub halts: Vec<(Revision, String)>,
     /// The keepers' reason, if they refused the very first deploy.
     pub first_refusal: Option<String>,
     /// The first save that was acknowledged before it was on two disks. No record could show this.
@@ -57,13 +59,14 @@ struct Call {
 
 impl Operator {
     pub fn new(keepers: Vec<usize>, complain: Option<fn(&str)>) -> Operator {
-        let (operations, requests, history, first_refusal, unsynced, calls) = Default::default();
+        let (operations, requests, history, halts, first_refusal, unsynced, calls) = Default::default();
         Operator {
             keepers,
             likely: 0,
             operations,
             requests,
             history,
+            halts,
             first_refusal,
             unsynced,
             calls,
@@ -154,6 +157,7 @@ impl Operator {
             }
             Reply::Read(Ok(snapshot)) => {
                 self.history = Some(history_of(&snapshot, world));
+                self.halts = halts_of(&snapshot);
                 self.calls.remove(at);
             }
             Reply::Answer(KeeperAnswer::Unavailable(unavailable)) | Reply::Read(Err(unavailable)) => {
@@ -215,4 +219,10 @@ fn history_of(snapshot: &Snapshot, world: &World) -> Vec<HistoryEntry> {
     let archived = world.regions.iter().flat_map(|region| &region.around.archive).filter(|it| it.revision < begins);
     let archived: std::collections::BTreeMap<_, _> = archived.map(|record| (record.revision, record)).collect();
     archived.into_values().cloned().chain(snapshot.history()).filter_map(entry).collect()
+}
+
+fn halts_of(snapshot: &Snapshot) -> Vec<(Revision, String)> {
+    let own = Vec::from_iter(snapshot.history().filter(|it| it.statement.is_empty()).map(|it| Revision(it.revision)));
+    let editions = snapshot.programs().editions().into_iter().filter(|(_, it)| own.contains(&it.revision));
+    editions.filter_map(|(_, it)| Some((it.revision, it.text.as_ref()?.text.clone()))).collect()
 }

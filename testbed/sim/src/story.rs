@@ -267,6 +267,6 @@ impl Story<'_> {
         self.wait_for_answers();
         self.record.run.history = self.operator.history.take();
         self.record.operator = std::mem::take(&mut self.operator.operations);
-        self.record.replay(&self.operator.requests);
+        self.record.replay(&self.operator.requests, &self.operator.halts);
     }
 }

@@ -80,6 +80,12 @@ impl<'a> Overrides<'a> {
         imposed.gateways_of(device).map(|gateway| self.reach.deadline(gateway, known)).max().unwrap_or(Time::NEVER)
     }
 
+    /// Whether a stop had been asked for, and its lift need not yet have reached this device of another override.
+    pub fn may_stop(&self, other: &Imposed, device: &str, at: Time) -> bool {
+        let mut stops = self.imposed.iter().filter(|it| it.terms.is_a_stop());
+        stops.any(|it| (it.operation.sent..=self.deadline(other, device, it.lifted.1)).contains(&at))
+    }
+
     pub fn unrest(&self) -> impl Iterator<Item = Unrest> {
         let spans = self.imposed.iter().flat_map(|Imposed { operation, lifted: (from, to), .. }| {
             [(operation.sent, operation.answered), (*from, if *to == Time::NEVER { *from } else { *to })]

@@ -53,7 +53,7 @@ impl Run<'_> {
         drop(fleet);
         record.run.relay_lag = relay.stop()?;
         record.operator.sort_by_key(|operation| operation.sent);
-        record.replay(&operator.requests);
+        record.replay(&operator.requests, &[]);
         let mut abandoned = BTreeSet::new();
         for file in cluster.traces().read_dir()? {
             let TraceFile { controller, boot, bytes, is_abandoned } =

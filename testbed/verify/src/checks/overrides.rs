@@ -1,10 +1,12 @@
 //! No device holds a value beyond an override, from when its gateway confirms it until it is lifted. One that is saved is
-//! in force within 5 s wherever it can reach, and one that is refused is in force nowhere.
+//! in force within 5 s wherever it can reach, and one that is refused is in force nowhere. A stop wins over the others.
 //!
 //! A case is one device of one override; and of a stop, also one whose output a deploy has dropped. It is unchecked if the override can never have reached it. A fail-safe from a gateway that
 //! has lost its disk and has numbered no write yet is excused and listed, until the override must have reached it again.
 
 use itertools::Itertools;
+use poletop_language::Number;
+use poletop_plan::Revision;
 use poletop_record::{Answer, Record, Time, Write};
 use rayon::prelude::*;
 
@@ -20,19 +22,28 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
         let judge = |mut tally: Tally, device: &String| {
             let history = History::of(record, &imposed.terms.output, device);
             let (bounds, spans) = (overrides.of(&history), binding_spans(record, &reach, imposed, device));
-            let is_beyond = |write: &Write, from: Time| {
-                imposed.terms.allowed.at_most.is_some_and(|most| write.value > most)
+            let replaced = |write: &Write, to: Time| {
+                history.writes.get(history.until(write.at).len()).map_or(to, |next| next.at.min(to))
+            };
+            let is_a_stops = |write: &Write, (from, to): Span| {
+                !imposed.terms.is_a_stop()
+                    && [write.at.max(from), replaced(write, to)]
+                        .iter()
+                        .all(|&at| overrides.may_stop(imposed, device, at))
+                    && stop_value(record, history.output, write.revision) == Some(write.value)
+            };
+            let is_beyond = |write: &Write, span @ (from, _): Span| {
+                imposed.terms.allowed.at_most.is_some_and(|most| write.value > most) && !is_a_stops(write, span)
                     || Some(write.value) < imposed.terms.allowed.at_least
                         && !bounds.may_cap_at(write.value, write.at.max(from))
             };
             *(if spans.is_empty() { &mut tally.unchecked } else { &mut tally.checked }) += 1;
             for (from, to) in spans {
-                for write in history.held(from, to).flatten().filter(|write| is_beyond(write, from)) {
+                for write in history.held(from, to).flatten().filter(|write| is_beyond(write, (from, to))) {
                     let what = format!("held {} in spite of the override {}", write.value, imposed.terms.name);
                     let finding = Finding::new(write.at.max(from), what).about(history.output, device);
-                    let replaced = history.writes.get(history.until(write.at).len()).map_or(to, |next| next.at.min(to));
                     if is_forgetful(record, &history, write)
-                        && replaced <= overrides.deadline(imposed, device, write.at)
+                        && replaced(write, to) <= overrides.deadline(imposed, device, write.at)
                     {
                         tally.excused.push(finding)
                     } else {
@@ -46,6 +57,12 @@ pub fn check(record: &Record, overrides: &Overrides, tally: &mut Tally) {
         let parts: Vec<Tally> = devices.into_par_iter().fold(Tally::default, judge).collect();
         parts.into_iter().for_each(|part| tally.add(part));
     }
+}
+
+/// The one that the output was last declared with, by this revision.
+fn stop_value(record: &Record, output: &str, revision: Revision) -> Option<Number> {
+    let mut programs = record.revisions.range(..=revision).rev().flat_map(|(_, saved)| saved.checked());
+    programs.find_map(|program| Some(program.output(output)?.stop))?.value(None)
 }
 
 /// When the device had to be within its bounds.

@@ -116,6 +116,28 @@ fn an_old_disk_may_write_what_its_program_says_of_a_stop_and_only_after_a_stop()
     assert_eq!([(0, true), (0, false), (3, true)].map(stale), [0, 1, 1]);
 }
 
+#[test]
+fn only_a_stop_in_force_may_hold_a_device_above_an_override_and_only_at_its_declared_value() {
+    let violations = |(stop, is_stopped, is_lifted): (&str, bool, bool)| {
+        let mut story = Story::new();
+        let program = &mut story.record.revisions.values_mut().next().unwrap().program;
+        program.text = program.text.replace("number) at lamp.", &format!("number) at lamp stop {stop}."));
+        cap(&mut story, 3, 1_000);
+        let held = Write { at: ms(900), source: Source::Lapse, value: number(4), ..*story.last_write() };
+        *story.writes() = vec![held];
+        if is_stopped {
+            ask(&mut story, 500, "stopping", Overriding::Override(Override::stop()));
+        }
+        if is_lifted {
+            ask(&mut story, 1_500, "lifting", Overriding::Lift { name: Override::stop().name });
+        }
+        let verdict = poletop_verify::verify(&story.finish());
+        verdict.examples.iter().filter(|it| it.to_string().contains("in spite of the override cap")).count()
+    };
+    let cases = [("4", true, false), ("4", false, false), ("4", true, true), ("5", true, false)];
+    assert_eq!(cases.map(violations), [0, 1, 1, 1]);
+}
+
 /// From this round on the rules give 16, and the gateway only renews the 15 that the lamp has.
 fn renew_with_more(story: &mut Story, from: u64) {
     story.resample("a", |round| if round < from { round.min(5) } else { 6 });
