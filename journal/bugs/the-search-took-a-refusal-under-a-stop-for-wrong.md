@@ -8,4 +8,6 @@
 
 **Fix.** The search accepts a refusal if a stop may be in force, no program would declare the output any more, and a device that stays in the grid has never been claimed.
 
+Seed 309881015 then met another documented refusal, of a deploy that drops a state while another program's namesake differs. The search accepts that only if the plant's record shows such a difference.
+
 **Test.** Both seeds, with no faults, in `the_judge_knows_that_a_stop_wins_over_an_override_and_keeps_an_unclaimed_output_declared`.

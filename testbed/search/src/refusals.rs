@@ -1,8 +1,9 @@
 //! Whether the keepers were right to refuse a request.
 //!
 //! A random program of the second edition is known to be valid only with the first facts. A later fact may, for example,
-//! put a fail-safe outside its output's range. The reference decides that. The only other reason to refuse is that a stop may
+//! put a fail-safe outside its output's range. The reference decides that. Another reason to refuse is that a stop may
 //! hold an output which the change would let go: by declaring it `hold`, or by dropping it where no program has ever claimed it.
+//! The last is that it would lose a state which another program has not caught up with.
 //! Where programs come and go, a request may also be about one that is not there.
 
 use poletop_language::{LIMIT, Model, Program, Relation, Role, Stop};
@@ -40,6 +41,7 @@ pub fn is_right(scenario: &Scenario, record: &Record, refused: &Operation) -> bo
                     is_invalid_with_its_facts(saved)
                         || escapes_a_stop(saved, record, refused)
                         || may_be_stopped(record, refused) && drops_an_unclaimed_device(&earlier, saved)
+                        || earlier.last().is_some_and(|before| loses_a_state([before, saved], record, refused))
                 }
             })
     })
@@ -112,4 +114,27 @@ fn drops_an_unclaimed_device(earlier: &[Saved], after: &Saved) -> bool {
 
 fn is_always_stopped(output: &Relation) -> bool {
     matches!(output.stop, Stop::At(_)) || output.name == LIMIT && output.role == Role::Plain
+}
+
+/// Whether it drops one that has left its start at some device, where another program's namesake has other values.
+fn loses_a_state(revisions: [&Saved; 2], record: &Record, refused: &Operation) -> bool {
+    let states = |saved: &Saved| {
+        Vec::from_iter(saved.checked().into_iter().flat_map(|it| it.relations).filter(Relation::is_state))
+    };
+    let ([before, after], own_name) =
+        (revisions.map(states), |it: &Relation| it.name.rsplit('.').next().map(str::to_owned));
+    let row = |state: &Relation, device: &str| {
+        let input = record.plant.readings.get(&state.name)?;
+        let sample = input.devices.get(device)?.latest(refused.answered)?;
+        let value = |name| Some(sample.values[input.columns.iter().position(|it| it == name)?]);
+        state.columns[1..].iter().map(|it| value(&it.name)).collect::<Option<Vec<_>>>()
+    };
+    before.iter().filter(|old| after.iter().all(|it| it.name != old.name)).any(|old| {
+        let starts = Vec::from_iter(old.columns.iter().filter_map(|it| it.start));
+        let mut devices = record.plant.readings.get(&old.name).into_iter().flat_map(|it| it.devices.keys());
+        devices.any(|device| {
+            let Some(own) = row(old, device).filter(|own| *own != starts) else { return false };
+            after.iter().any(|heir| own_name(heir) == own_name(old) && row(heir, device).as_ref() != Some(&own))
+        })
+    })
 }
