@@ -6,6 +6,8 @@
 
 **Cause,** by reading. `energy` (`crates/control/historian/src/minute.rs`) leaves out a power that is beyond every range that is declared for its column. A program that does not declare the column has no say, so one program's range decides for all.
 
-**Fix.** Open.
+**Fix.** Only the range that `main` declares says which powers are recorded.
+
+**Left.** With no `main`, it is still the widest of the named programs' ranges, even if only one declares that column.
 
 **Test.** The story `a_limited_keys_range_ends_the_record_of_energy`, in `testbed/checks/bugs`.

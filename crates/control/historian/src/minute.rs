@@ -120,7 +120,9 @@ impl<'c> Opened<'c> {
         let mut devices: BTreeMap<(&str, &str), Device> = BTreeMap::new();
         self.inputs().for_each(|it| devices.entry((&it.0.device.table, &it.0.device.id)).or_default().inputs.push(it));
         self.outputs().for_each(|(device, name, it)| devices.entry(device).or_default().outputs.push((name, it)));
-        for (power, table) in deployed.program.inputs_known_as(POWER) {
+        // A named program may be another team's, which must not decide what every customer is credited with.
+        let main = deployed.programs.iter().map(|it| &it.program).find(|it| it.name.is_main());
+        for (power, table) in main.unwrap_or(&deployed.program).inputs_known_as(POWER) {
             devices.iter_mut().filter(|(name, _)| name.0 == table).for_each(|(_, device)| device.powers.push(power));
         }
         devices
@@ -144,7 +146,7 @@ impl<'c> Opened<'c> {
 struct Device<'o> {
     inputs: Vec<(&'o InputName, &'o InputSummary)>,
     outputs: Vec<(&'o str, &'o OutputSummary)>,
-    /// As the programs declare it for this device.
+    /// As `main` declares it for this device, or the others if there is no `main`.
     powers: Vec<&'o Relation>,
 }
 

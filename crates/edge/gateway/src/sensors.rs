@@ -85,7 +85,7 @@ pub struct Sensors {
     pub assessed: usize,
 }
 
-/// Of the duties that read one sensor. Operators and the history are shown a sample for as long as any counts it.
+/// Of the duties that read one sensor. Operators are shown a sample for as long as any counts it.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct ShelfLives {
     shortest: ShelfLife,
@@ -343,8 +343,8 @@ impl Sensors {
             return;
         }
         let is_first = sensor.sampled == Instant::LONG_AGO;
-        let (expired, age) = (sensor.expires(), arrived - if is_first { taken } else { sensor.sampled });
-        sensor.tally.add(taken, expired, &sensor.columns, values);
+        let age = arrived - if is_first { taken } else { sensor.sampled };
+        sensor.tally.add(taken, sensor.recorded_until(), &sensor.columns, values);
         if !is_first && arrived - sensor.sampled > READING_LIFE {
             // Samples that have waited through a pause leave no gap, unless none was taken meanwhile, or the gateway has run and found one.
             let missed_by = if sensor.awaited_until <= now { now } else { taken };
@@ -491,8 +491,9 @@ impl Sensors {
         let mut summaries = Vec::new();
         for ((device, name), id) in &self.ids {
             let sensor = &mut self.sensors[id.0];
-            let last = sensor.fresh(now).map(|(_, values)| values.clone());
-            sensor.tally.count_until(now, (sensor.sampled, sensor.expires()));
+            let until = sensor.recorded_until();
+            let last = sensor.fresh(now).filter(|_| now < until).map(|(_, values)| values.clone());
+            sensor.tally.count_until(now, (sensor.sampled, until));
             let named =
                 |(columns, summary)| (InputName { device: device.clone(), name: name.clone(), columns }, summary);
             summaries.extend(sensor.tally.close(&sensor.columns, last).into_iter().map(named));
@@ -566,6 +567,12 @@ impl Sensor {
     /// When no duty counts its sample any longer.
     fn expires(&self) -> Instant {
         self.end_of(self.shelf_lives.longest)
+    }
+
+    /// For the history. A quick sensor that any duty misses has fallen silent, whatever another would make do with.
+    fn recorded_until(&self) -> Instant {
+        let ShelfLives { shortest, longest } = self.shelf_lives;
+        self.end_of(if self.term().is_known_to_be_quick { shortest } else { longest })
     }
 
     fn is_awaited(&self, now: Instant) -> bool {
