@@ -6,6 +6,6 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** The new tree has no frame of that gateway, but is told for how long the old one counts (`hear_of_a_frame` in `crates/edge/protocol/src/host/living.rs`, and `Fullest`). So its answers lack the living. On those, `Whole::doubt` (`crates/edge/gateway/src/whole.rs`) lets only a leased output with a `take` tighten. States and `hold` outputs stand still, and the limit is renewed on the untripped latch.
 
-**Fix.** Open.
+**Fix.** [A trip and a tightening are let through](a-dark-gateway-kept-latches-from-tripping.md).
 
 **Story.** [`a_deploy_beside_a_dark_gateway_keeps_latches_from_tripping`](../../testbed/checks/bugs/tests/teams/a_deploy_beside_a_dark_gateway_keeps_latches_from_tripping.py)

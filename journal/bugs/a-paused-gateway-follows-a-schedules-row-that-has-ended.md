@@ -6,6 +6,6 @@
 
 **Cause.** `do_chores` in `crates/edge/daemon/src/gateway/daemon.rs` reads the calendar once a second, and the gateway carries that on by its own clock. `allow_for_lost_time` in `crates/edge/gateway/src/timekeeping.rs` does not void it.
 
-**Fix.** Open.
+**Fix.** It is in [the entry on a woken gateway](a-woken-gateway-followed-an-ended-row.md).
 
 **Test.** The story [`a_paused_gateway_follows_a_schedules_row_that_has_ended`](../../testbed/checks/bugs/tests/clocks/a_paused_gateway_follows_a_schedules_row_that_has_ended.py).

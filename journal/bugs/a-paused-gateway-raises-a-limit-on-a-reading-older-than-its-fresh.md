@@ -6,6 +6,6 @@
 
 **Cause.** `allow_for_lost_time` in `crates/edge/gateway/src/timekeeping.rs` leaves the samples alone, and only refuses answers dated before `lost_before`. A held sample is dated as if it were new (`shelf_life.rs`, `date`), so it passes.
 
-**Fix.** Open.
+**Fix.** It is in [the entry on old samples](an-old-sample-acted-as-a-new-one.md).
 
 **Test.** The story [`a_paused_gateway_raises_a_limit_on_a_reading_older_than_its_fresh`](../../testbed/checks/bugs/tests/clocks/a_paused_gateway_raises_a_limit_on_a_reading_older_than_its_fresh.py).

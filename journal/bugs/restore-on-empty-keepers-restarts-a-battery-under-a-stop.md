@@ -6,6 +6,6 @@
 
 **Cause.** `could_loosen` and `check` in `crates/control/keeper/src/job/stopping.rs` compare the new plan with the keepers' own content, which is empty after a loss. A stop does not carry the values at which it holds outputs other than `limit`, so the gateway takes them from the new plan.
 
-**Fix.** Open.
+**Fix.** [A gateway keeps a stop's bounds](../stop-bounds-at-the-gateway.md).
 
 **Test.** The story `restore_on_empty_keepers_restarts_a_battery_under_a_stop`.

@@ -6,6 +6,6 @@ Found by a tester (a model) who wrote none of the code.
 
 **Cause.** `find_witnesses` (`crates/edge/protocol/src/host/witnesses.rs`) needs most of the hosts or a substation controller, and two poles are not enough. So `doubted_until` (`living.rs`) has no end, every answer lacks the living, and `Whole::doubt` (`crates/edge/gateway/src/whole.rs`) gives a `hold` output nothing.
 
-**Fix.** Open.
+**Fix.** Half of a site's hosts may give a gateway up, if most of its other children answer (c4aafc5c).
 
 **Story.** [`with_the_keepers_down_a_dead_gateway_fails_its_feeder_safe`](../../testbed/checks/bugs/tests/teams/with_the_keepers_down_a_dead_gateway_fails_its_feeder_safe.py)
