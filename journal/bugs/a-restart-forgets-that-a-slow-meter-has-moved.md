@@ -1,0 +1,11 @@
+# A restart forgets that a slow meter has moved
+
+**Found by** a tester (a model) who wrote none of the code.
+
+**How it showed.** A meter is wired to two gateways, and only the first has its report of an over-voltage. It moves to the second, which then restarts and is sent the older report again. Every inverter gets full power by rule, which breaks Q19.
+
+**Cause.** A gateway keeps the time at which a meter came only in memory, and doubts no device of a start's first assignment.
+
+**Fix.** None yet.
+
+**Test.** The story [`a_restart_forgets_that_a_slow_meter_has_moved`](../../testbed/checks/bugs/tests/teams/a_restart_forgets_that_a_slow_meter_has_moved.py).
