@@ -129,13 +129,6 @@ impl Retire {
                  gateway that it does not use, --force"
             );
         }
-        idle_and_silent.retain(|_| self.all);
-        if !idle_and_silent.is_empty() {
-            eprintln!(
-                "warning: these gateways have no work, and do not answer. Any that is installed needs its new key before a program uses it: {}",
-                printable(&some_of(&idle_and_silent))
-            );
-        }
         old.retain(|_, generation| *generation < Some(self.below));
         for (node, generation) in &old {
             match generation {
@@ -152,6 +145,13 @@ impl Retire {
             bail!(
                 "{} is a keeper, so it cannot be cut off: give it its new key, or `poletop keeper replace` it",
                 keeper.name
+            );
+        }
+        idle_and_silent.retain(|_| self.all);
+        if !idle_and_silent.is_empty() {
+            eprintln!(
+                "warning: these gateways have no work, and do not answer. Any that is installed needs its new key before a program uses it: {}",
+                printable(&some_of(&idle_and_silent))
             );
         }
         Ok(())
