@@ -36,8 +36,12 @@ A device is *let go* if operators' rows held it, it is still claimed, nothing ho
 
 To ask about *any* looser bound was rejected. With `limit(I, R * Share) if cap(I, Share)`, each nightly model that corrects a rating would need `--shelve cap`.
 
-**Cost.** Nothing unless a fact with put rows bears on an output, and the program or a row that it reads changes. Then the grid is indexed once more, and only
-the pieces with such rows are run. A grid model that moves a device out from under a put row now needs `--shelve`.
+**Cost.** Nothing unless a fact with put rows bears on an output, and the program or a row that it reads changes. Then only
+the pieces with such rows are run, found by the planner's own index. A grid model that moves a device out from under a put row now needs `--shelve`.
+
+At first one `grid put` on a tagged feeder took 4 s, and not 0.13 s (200,000 inverters, a busy machine). I blamed a second index of the grid, and borrowing the planner's gained
+nothing that showed. A profile found the cause: without its readings, an unfolded rule paired each inverter with every two buses. An atom that binds nothing of use is now only a test,
+and only rules that read a wanted fact are run. It takes 0.2 to 0.3 s, and 0.6 s on a feeder that also has a put `ceiling`.
 
 **A wrong guess.** I first took an analysis that gives up for a loss. But it gives up on every fact that moves a state, and a test rightly deploys such a program.
 

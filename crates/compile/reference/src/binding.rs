@@ -71,6 +71,9 @@ impl<'p> Binding<'p> {
                 self.matched.push(number);
                 self.extend(clause, rest, 0, tables, visit)?;
                 self.matched.pop();
+                if lookup.is_a_test {
+                    break;
+                }
             }
         }
         ControlFlow::Continue(())

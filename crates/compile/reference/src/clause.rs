@@ -35,6 +35,8 @@ pub struct Lookup<'p> {
     pub key: Vec<&'p Term>,
     /// The columns that bind a variable.
     pub binds: Vec<(usize, VariableId)>,
+    /// Whether its first row will do for all. Only [`Clause::for_heads`] says so.
+    pub is_a_test: bool,
 }
 
 /// An atom, with `_` for whatever has been dropped from it.
@@ -46,6 +48,25 @@ struct Pattern<'p> {
 impl<'p> Clause<'p> {
     pub fn whole(program: &'p Program, id: RuleId) -> Self {
         Clause::new(program, id, &program.rules[id], false)
+    }
+
+    /// For a caller that wants each head, but not each binding. An atom that binds nothing of use multiplies no work then.
+    pub fn for_heads(program: &'p Program, id: RuleId) -> Self {
+        let (mut clause, rule) = (Clause::whole(program, id), &program.rules[id]);
+        let mut is_used = vec![false; rule.variables.len()];
+        let sides = rule.comparisons.iter().flat_map(|it| [&it.left, &it.right]);
+        for expr in
+            rule.terms.iter().map(HeadTerm::expr).chain(rule.assignments.iter().map(|it| &it.value)).chain(sides)
+        {
+            expr.each_variable(&mut |variable| is_used[variable] = true);
+        }
+        for term in clause.join.iter().chain(&clause.negated).flat_map(|it| &it.key) {
+            if let Term::Variable(variable) = term {
+                is_used[*variable] = true;
+            }
+        }
+        clause.join.iter_mut().for_each(|it| it.is_a_test = it.binds.iter().all(|&(_, variable)| !is_used[variable]));
+        clause
     }
 
     pub fn skeleton(program: &'p Program, id: RuleId) -> Self {
@@ -100,7 +121,13 @@ impl<'p> Clause<'p> {
 
 impl<'p> Pattern<'p> {
     fn lookup(&self, bound: &[bool]) -> Lookup<'p> {
-        let mut lookup = Lookup { relation: self.relation, columns: Vec::new(), key: Vec::new(), binds: Vec::new() };
+        let mut lookup = Lookup {
+            relation: self.relation,
+            columns: Vec::new(),
+            key: Vec::new(),
+            binds: Vec::new(),
+            is_a_test: false,
+        };
         for (column, &term) in self.terms.iter().enumerate() {
             match *term {
                 Term::Any => {}

@@ -38,7 +38,7 @@ pub use depends::Outline;
 pub use explain::{Candidate, Explanation};
 pub use overrides::Override;
 pub use prepare::Recalled;
-pub use restraints::{Held, Restraint, bounds_beside, restraints};
+pub use restraints::{Held, Restraint, bounds_beside, restraints, restraints_by};
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;
 use table::{Cell, Tables};

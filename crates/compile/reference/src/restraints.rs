@@ -34,15 +34,21 @@ pub struct Held {
 type Candidates = BTreeMap<(String, RuleId), [Option<Number>; 2]>;
 
 /// The model may give a schedule rows, and several for a device. Each counts as if it were in force.
-pub fn restraints(program: &Program, mut model: Model, output: RelationId) -> Vec<Restraint> {
-    let mut found = by_its_own_rules(program, &mut model, output);
+pub fn restraints(program: &Program, model: Model, output: RelationId) -> Vec<Restraint> {
+    restraints_by(program, model, output, &Vec::from_iter(0..program.relations.len()))
+}
+
+/// Only those of these facts. It runs no rule that reads none of them.
+pub fn restraints_by(program: &Program, mut model: Model, output: RelationId, wanted: &[RelationId]) -> Vec<Restraint> {
+    let mut found = by_its_own_rules(program, &mut model, output, wanted);
     // Rows that set a state may hold whatever reads that.
     let (mut seen, mut pending) = (BTreeSet::new(), vec![output]);
     while let Some(reader) = pending.pop() {
         let commands = program.relations_behind([reader]).into_iter().filter_map(|it| program.commands_of(it));
         for commands in commands.filter(|&it| seen.insert(it)) {
-            let facts =
-                BTreeSet::from_iter(by_its_own_rules(program, &mut model, commands).into_iter().map(|it| it.fact));
+            let facts = BTreeSet::from_iter(
+                by_its_own_rules(program, &mut model, commands, wanted).into_iter().map(|it| it.fact),
+            );
             found.extend(facts.into_iter().map(|fact| Restraint { fact, held: None }));
             pending.push(commands);
         }
@@ -87,17 +93,25 @@ pub fn bounds_beside(
     bounds
 }
 
-fn by_its_own_rules(program: &Program, model: &mut Model, output: RelationId) -> Vec<Restraint> {
+fn by_its_own_rules(program: &Program, model: &mut Model, output: RelationId, wanted: &[RelationId]) -> Vec<Restraint> {
     let Kind::Output { take } = program.relations[output].kind else { return Vec::new() };
     let is_an_order = |&it: &RelationId| {
         let relation = &program.relations[it];
         (relation.kind == Kind::Fact || relation.role == Role::Schedule) && !model.rows[it].is_empty()
     };
     let orders = Vec::from_iter(program.relations_behind([output]).into_iter().filter(is_an_order));
+    let wanted = Vec::from_iter(orders.iter().copied().filter(|it| wanted.contains(it)));
+    if wanted.is_empty() {
+        return Vec::new();
+    }
     let (mut cut_down, mut rules, unfoldings) = (program.clone(), Vec::new(), program.unfoldings(output));
     cut_down.relations.iter_mut().filter(|it| it.role == Role::Schedule).for_each(|it| it.live = false);
     for rule in program.rules.iter().filter(|rule| rule.head == output).chain(&unfoldings.all) {
-        if let Some((rule, ceiling)) = without_readings(&cut_down, rule) {
+        let could_hold = |(rule, _): &(Rule, _)| {
+            let behind = cut_down.relations_behind(rule.reads().map(|atom| atom.relation));
+            rule.failsafe || wanted.iter().any(|it| behind.contains(it))
+        };
+        if let Some((rule, ceiling)) = without_readings(&cut_down, rule).filter(could_hold) {
             rules.push((cut_down.rules.len(), ceiling));
             cut_down.rules.push(rule);
         }
@@ -117,7 +131,7 @@ fn by_its_own_rules(program: &Program, model: &mut Model, output: RelationId) ->
     let can_withdraw = orders.iter().any(|fact| negated.contains(fact));
     let ((all, possible), (none, unhindered)) = (with(&|_| true, can_withdraw), with(&|_| false, can_withdraw));
     let (is_limit, mut found) = (program.relations[output].name == LIMIT, Vec::new());
-    for &fact in &orders {
+    for &fact in &wanted {
         let name = &program.relations[fact].name;
         let mut add = |held| found.push(Restraint { fact: name.clone(), held });
         let Some(all) = all.as_ref().filter(|_| unfoldings.given_up.is_empty()) else {
@@ -185,6 +199,9 @@ fn without_readings(program: &Program, rule: &Rule) -> Option<(Rule, Ceiling)> {
     let ceiling = Ceiling::of(rule.terms[1].expr(), &live, rule.variables.len(), &bound);
     rule.terms.truncate(1);
     rule.terms.extend(ceiling.columns.iter().cloned().map(HeadTerm::Expr));
+    // The join then begins with the device. What is left of a feeder's sensors only asks whether it has any.
+    let device = rule.terms[0].expr();
+    rule.atoms.sort_by_key(|atom| !is_known(device, &atom.terms.iter().filter_map(variable).collect()));
     is_known(rule.terms[0].expr(), &bound).then_some((rule, ceiling))
 }
 
@@ -198,7 +215,7 @@ fn candidates(
     let strata = Vec::from_iter(program.strata.iter().filter(|stratum| behind.contains(&stratum.relations[0])));
     let (limits, mut all) = (Limits::of_grid(model), Candidates::new());
     let mut tables = static_views(program, model, &strata, &BTreeMap::new(), limits).ok()?;
-    let clauses = Vec::from_iter(rules.iter().map(|&(rule, _)| Clause::whole(program, rule)));
+    let clauses = Vec::from_iter(rules.iter().map(|&(rule, _)| Clause::for_heads(program, rule)));
     clauses.iter().for_each(|clause| clause.index(&mut tables));
     let mut derivation = Derivation::bounded(limits, tables);
     for (clause, (rule, ceiling)) in clauses.iter().zip(rules) {

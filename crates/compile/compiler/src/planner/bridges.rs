@@ -19,6 +19,7 @@ use super::rows::LinkId;
 use crate::skeleton::{Join, Skeleton};
 use crate::syntax::variable_of;
 
+#[derive(Clone)]
 pub struct Probe {
     /// Only its body counts.
     rule: Rule,

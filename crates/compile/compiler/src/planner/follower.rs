@@ -8,7 +8,7 @@ use poletop_language::{Diagnostics, Grid, Model, OwnBounds, Program};
 use super::batches::Division;
 use super::rounds::Rounds;
 use super::rows::{Reach, Rows};
-use super::{BATCH_ROWS, LinkColumns, Request, Scopes};
+use super::{BATCH_ROWS, LinkColumns, Pieces, Request, Scopes};
 use crate::{Passes, blindness, running};
 
 pub struct Follower {
@@ -60,6 +60,12 @@ impl Follower {
         let (reach, batch_rows) = (rows.follow(program, links, grid), request.batch_rows.unwrap_or(BATCH_ROWS));
         let rounds = Rounds { passes: &passes, division: Division { program, links, rows }, batch_rows };
         compile(&rounds, before, reach, areas).map_err(|errors| as_for_the_whole(&passes, errors))
+    }
+
+    /// `None` if it has no index.
+    pub fn with_pieces<T>(&mut self, work: impl FnOnce(&mut Pieces) -> T) -> Option<T> {
+        let links = self.links.as_ref().filter(|_| !self.rows.edition().sheets.is_empty())?;
+        Some(Pieces::with_index(&self.program, links, &mut self.rows, work))
     }
 
     /// The plan has been made.

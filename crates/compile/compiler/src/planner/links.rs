@@ -18,6 +18,7 @@ use crate::syntax::{contribution, has_cells, variable_of};
 /// Every set of tables is tried, so a program with more tables of ids than this is planned whole.
 const MOST_TABLES: usize = 14;
 
+#[derive(Clone)]
 pub struct LinkColumns {
     /// By relation, as are the next two.
     links: Vec<Vec<LinkColumn>>,

@@ -166,6 +166,12 @@ impl Planner {
         Ok(())
     }
 
+    /// Spares a caller the indexing of a grid that is like the last plan's. `None` if it has no index for this program.
+    pub fn with_pieces<T>(&mut self, program: &Program, work: impl FnOnce(&mut Pieces) -> T) -> Option<T> {
+        let follower = self.last.as_mut()?.followers.get_mut(&program.name)?;
+        follower.can_go_on_with(program).then(|| follower.with_pieces(work))?
+    }
+
     pub(crate) fn into_plan(self) -> Plan {
         self.last.expect("it has planned").plan
     }

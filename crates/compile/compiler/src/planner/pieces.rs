@@ -20,6 +20,21 @@ impl Pieces {
         Pieces { program: program.clone(), links: LinkColumns::find(program), rows: Rows::default() }
     }
 
+    /// Lends them an index that has been built already. It is given back as of the edition that it had.
+    pub(super) fn with_index<T>(
+        program: &Program,
+        links: &LinkColumns,
+        rows: &mut Rows,
+        work: impl FnOnce(&mut Pieces) -> T,
+    ) -> T {
+        let edition = rows.edition().clone();
+        let mut pieces = Pieces { program: program.clone(), links: Some(links.clone()), rows: std::mem::take(rows) };
+        let result = work(&mut pieces);
+        *rows = pieces.rows;
+        rows.follow(program, links, &edition);
+        result
+    }
+
     pub fn are_of(&self, program: &Program) -> bool {
         self.program.source == program.source
     }

@@ -93,6 +93,10 @@ pub fn header<'a>(relation: &'a Relation, sheet: &Sheet) -> Vec<&'a str> {
 }
 
 impl Rows {
+    pub fn edition(&self) -> &Grid {
+        &self.grid
+    }
+
     pub fn get(&self, row: RowId) -> &Row {
         &self.rows[row as usize]
     }

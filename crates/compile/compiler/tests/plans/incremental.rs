@@ -41,6 +41,8 @@ impl<'a> Series<'a> {
         let options = Options { revision: Revision(self.options.revision.0 + 1), ..self.options.clone() };
         let mut undivided = Planner::with_fan_in(self.fan_in).in_batches_of(None);
         let fresh = undivided.plan(self.program, &grid, &options);
+        // Whoever borrows its index must not hide a change from it.
+        self.planner.with_pieces(self.program, |pieces| pieces.around(&grid, std::iter::empty()));
         let context = format!("{context}, fan-in {}:\n{}", self.fan_in, self.program.source.text);
         let (planned, fresh) = match (self.planner.plan(self.program, &grid, &options), fresh) {
             (Ok(planned), Ok(fresh)) => (planned, fresh),

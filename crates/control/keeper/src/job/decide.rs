@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_compiler::Planner;
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
 use poletop_plan::write::Delivery;
 use poletop_plan::{Contact, KeyGeneration, ProgramName, Revision, SignedRevocation};
@@ -27,7 +28,8 @@ pub struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    pub fn decide(&self, request: Request) -> Result<Edit, Diagnostics> {
+    /// The planner only makes it quicker.
+    pub fn decide(&self, request: Request, planner: &mut Planner) -> Result<Edit, Diagnostics> {
         let target = Target::of(&request.change, self.content).map_err(Diagnostic::error)?;
         let Some(Terms { leave, based_on, shelve }) = request.change.terms() else {
             return self.edit_for(request, target);
@@ -40,7 +42,7 @@ impl Judge<'_> {
         super::addresses::check(self.content, &edit, self.revision)?;
         let deploy = super::leaving::settle(self.content, edit, self.revision, &leave)?;
         super::stranding::check(self.content, &deploy, self.revision)?;
-        super::shelving::check(self.content, &deploy, self.revision, &shelve)?;
+        super::shelving::check(self.content, &deploy, self.revision, &shelve, planner)?;
         super::moving::note_moves(self.content, deploy, self.revision)
     }
 

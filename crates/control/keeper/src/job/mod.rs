@@ -235,7 +235,7 @@ impl Job {
                 }
                 let must_fit = changes.iter().any(|request| request.change.must_fit());
                 let terms = changes.first().and_then(|request| request.change.terms());
-                let product = self.decide(changes).and_then(|edits| self.produce_most(&edits, planner));
+                let product = self.decide(changes, planner).and_then(|edits| self.produce_most(&edits, planner));
                 product.and_then(|it| {
                     let is_unasked = |output: &&DroppedOutput| {
                         terms.as_ref().is_some_and(|it| !is_unwritten(&it.leave, &output.name))
@@ -260,11 +260,11 @@ impl Job {
     }
 
     /// As many as can share a compile. One that is refused, or that would hide an earlier one from the compiler, ends them.
-    fn decide(&self, changes: Vec<Request>) -> Result<Vec<Edit>, Diagnostics> {
+    fn decide(&self, changes: Vec<Request>, planner: &mut Planner) -> Result<Vec<Edit>, Diagnostics> {
         let mut edits: Vec<Edit> = Vec::new();
         for (change, revision) in changes.into_iter().zip(self.revisions()) {
             let judge = Judge { content: &self.after(&edits), revision, time: self.time };
-            match judge.decide(change) {
+            match judge.decide(change, &mut planner.compiler) {
                 Ok(edit) if edits.iter().all(|earlier| earlier.key() != edit.key()) => edits.push(edit),
                 Err(refusal) if edits.is_empty() => return Err(refusal),
                 _ => break,

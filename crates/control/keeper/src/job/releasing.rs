@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_compiler::Pieces;
+use poletop_compiler::{Pieces, Planner};
 use poletop_language::{Grid, Kind, Model, Number, Program, Programs, RelationId, Sheet, Take, counted};
-use poletop_reference::{Reference, bounds_beside, restraints};
+use poletop_reference::{Reference, bounds_beside, restraints_by};
 
 use super::Shelved;
 use crate::ledger::Content;
@@ -31,12 +31,17 @@ struct Bounds {
     by_states: BTreeSet<(String, String)>,
 }
 
-pub(super) fn released(before: &Content, after: &Content, is_wanted: impl Fn(&str) -> bool) -> Vec<Shelved> {
+pub(super) fn released(
+    before: &Content,
+    after: &Content,
+    is_wanted: impl Fn(&str) -> bool,
+    planner: &mut Planner,
+) -> Vec<Shelved> {
     let relations = before.overview().into_iter().flat_map(|it| &it.relations);
     let has_a_put = |name: &&str| is_wanted(name) && before.facts.of(name).iter().any(|it| it.row.is_some());
     let facts = Vec::from_iter(relations.filter(|it| it.kind == Kind::Fact).map(|it| &*it.name).filter(has_a_put));
     let mut by_fact = BTreeMap::<_, Vec<_>>::new();
-    for ((fact, (_, device, is_least)), held) in let_go(before, after, &facts).into_iter().flatten() {
+    for ((fact, (_, device, is_least)), held) in let_go(before, after, &facts, planner).into_iter().flatten() {
         by_fact.entry(fact).or_default().push((device, if is_least { held.negated() } else { held }));
     }
     let shelved = |(fact, all): (String, Vec<(String, Number)>)| {
@@ -53,7 +58,12 @@ pub(super) fn released(before: &Content, after: &Content, is_wanted: impl Fn(&st
 }
 
 /// `None` if there is nothing to compare, or if either cannot be opened. The compiler then says why.
-fn let_go(before: &Content, after: &Content, facts: &[&str]) -> Option<BTreeMap<(String, Side), Number>> {
+fn let_go(
+    before: &Content,
+    after: &Content,
+    facts: &[&str],
+    planner: &mut Planner,
+) -> Option<BTreeMap<(String, Side), Number>> {
     let models = [before, after].map(|it| it.open().ok().filter(|_| !facts.is_empty()).map(|(_, grid)| grid));
     let (models, texts) = ([models[0].as_ref()?, models[1].as_ref()?], after.programs.checked());
     let is_kept = |program: &Program| texts.iter().any(|it| it.source == program.source);
@@ -63,7 +73,7 @@ fn let_go(before: &Content, after: &Content, facts: &[&str]) -> Option<BTreeMap<
     losers.first()?;
 
     let ((olds, old), (news, new)) = (before.open_to_run().ok()?, after.open_to_run().ok()?);
-    let (mut search, mut held) = (Search { facts, pieces: Vec::new() }, Bounds::default());
+    let (mut search, mut held) = (Search { facts, planner, pieces: Vec::new() }, Bounds::default());
     for program in losers {
         let of_a_fact =
             |name: &&str| Some(rows_of(program, program.relation_named(name)?, old.sheets.get(*name)?, None));
@@ -137,6 +147,8 @@ fn devices<'a>(program: &Program, held: impl Iterator<Item = &'a (String, Side)>
 
 struct Search<'a> {
     facts: &'a [&'a str],
+    planner: &'a mut Planner,
+    /// For the programs that the planner has no index of.
     pieces: Vec<Pieces>,
 }
 
@@ -146,18 +158,23 @@ impl Search<'_> {
         if rows.is_empty() {
             return Bounds::default();
         }
-        if !self.pieces.iter().any(|it| it.are_of(program)) {
-            self.pieces.push(Pieces::new(program));
-        }
-        let pieces = self.pieces.iter_mut().find(|it| it.are_of(program)).expect("they have just been made");
         let (grid, run) = (all.grid_of(program, grid), |part: &Grid| Bounds::of(program, part, self.facts));
-        let locate =
-            |(relation, cells): &(RelationId, Vec<_>)| pieces.locate(*relation, cells).filter(|it| !it.is_empty());
-        let ids = (rows.len() <= ROWS_AT_ONCE).then(|| rows.iter().map(locate).collect::<Option<Vec<_>>>()).flatten();
-        let parts = match ids.and_then(|ids| pieces.around(&grid, ids.into_iter().flatten())) {
-            Some(part) => vec![run(&part)],
-            None => pieces.divide(&grid, ROWS_AT_ONCE, run),
+        let search = |pieces: &mut Pieces| {
+            let locate =
+                |(relation, cells): &(RelationId, Vec<_>)| pieces.locate(*relation, cells).filter(|it| !it.is_empty());
+            let ids =
+                (rows.len() <= ROWS_AT_ONCE).then(|| rows.iter().map(locate).collect::<Option<Vec<_>>>()).flatten();
+            match ids.and_then(|ids| pieces.around(&grid, ids.into_iter().flatten())) {
+                Some(part) => vec![run(&part)],
+                None => pieces.divide(&grid, ROWS_AT_ONCE, run),
+            }
         };
+        let parts = self.planner.with_pieces(program, search).unwrap_or_else(|| {
+            if !self.pieces.iter().any(|it| it.are_of(program)) {
+                self.pieces.push(Pieces::new(program));
+            }
+            search(self.pieces.iter_mut().find(|it| it.are_of(program)).expect("they have just been made"))
+        });
         let mut bounds = Bounds::default();
         parts.into_iter().flatten().for_each(|part| bounds.add(part));
         bounds
@@ -186,9 +203,8 @@ impl Bounds {
             let behind_states = program.relations_behind(states.filter_map(|it| program.commands_of(it)));
             let movers = ids.iter().filter(|fact| behind_states.contains(fact));
             bounds.by_states.extend(movers.map(|&fact| (program.relations[fact].name.clone(), output.name.clone())));
-            let has_rows = ids.iter().any(|&fact| !model.rows[fact].is_empty());
-            let all = has_rows.then(|| restraints(program, model.clone(), id)).into_iter().flatten();
-            for (fact, held) in all.filter(|it| facts.contains(&&*it.fact)).filter_map(|it| Some((it.fact, it.held?))) {
+            let all = restraints_by(program, model.clone(), id, &ids).into_iter();
+            for (fact, held) in all.filter_map(|it| Some((it.fact, it.held?))) {
                 for (value, is_least) in [(held.most, false), (held.least, true)] {
                     let side = side(&held.device, is_least);
                     if let Some(value) = value.filter(|_| bounds.otherwise.contains_key(&side)) {

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use poletop_compiler::Planner;
 use poletop_language::leave::ALL_OTHERS;
 use poletop_language::{
     Atom, Diagnostic, Diagnostics, Grid, NamedRow, Program, Relation, Role, Rule, Sheet, Term, counted,
@@ -34,20 +35,21 @@ pub(super) fn check(
     deploy: &Edit,
     revision: Revision,
     allowed: &[String],
+    planner: &mut Planner,
 ) -> Result<(), Diagnostics> {
     if allowed.iter().any(|it| it == ALL_OTHERS) {
         return Ok(());
     }
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
-    consent_to(shelved_or_released(before, &after), allowed)
+    consent_to(shelved_or_released(before, &after, planner), allowed)
 }
 
 /// What the texts show, and then what only the devices' values do.
-pub fn shelved_or_released(before: &Content, after: &Content) -> Vec<Shelved> {
+pub fn shelved_or_released(before: &Content, after: &Content, planner: &mut Planner) -> Vec<Shelved> {
     let mut all = shelved(before, after);
     let is_unnamed = |fact: &str| !all.iter().any(|it| it.fact == fact && it.is_an_order);
-    all.extend(super::releasing::released(before, after, is_unnamed));
+    all.extend(super::releasing::released(before, after, is_unnamed, planner));
     all
 }
 

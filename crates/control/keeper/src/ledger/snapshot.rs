@@ -237,7 +237,7 @@ impl Snapshot {
     pub fn after(&self, change: Change) -> Result<Snapshot, Diagnostics> {
         let (revision, time) = (Revision(self.revision.0 + 1), self.time);
         let judge = Judge { content: &self.content, revision, time };
-        let edit = judge.decide(Request::unsigned("", change))?;
+        let edit = judge.decide(Request::unsigned("", change), &mut Default::default())?;
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
         let (history, certificates, due, copy, has_lost_changes) = Default::default();
@@ -288,7 +288,8 @@ impl Snapshot {
         let schedules = &super::Schedules::default();
         let overruled = overruled_anew(&overrides, contents.map(|content| Orders { content, schedules, now_s: 0 }));
         let lost = overruled.into_iter().map(|it| it.shelved).chain(escaped(&overrides, contents));
-        let facts = crate::job::shelved_or_released(&earlier.content, &self.content).into_iter();
+        let facts =
+            crate::job::shelved_or_released(&earlier.content, &self.content, &mut Default::default()).into_iter();
         facts.chain(lost).chain(self.schedules_dropped_since(earlier)).collect()
     }
 
