@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `find` (`crates/control/inspect/src/naming.rs`) gives a shared relation as the first program by name declares it. `find_each` adds the other programs' declarations only for an input.
 
-**Fix.** Open.
+**Fix.** A table or an output is shown with every column that any program declares, as an input was. Two names for one column of an output give two columns. A key of several cells still goes by the first declaration.
 
 **Test.** The story `another_teams_columns_turn_scadas_measurements_invalid`, in `testbed/checks/bugs`.

@@ -38,10 +38,12 @@ impl Atlas {
         itertools::Itertools::unique_by(all, |(name, ..)| name.clone())
     }
 
-    /// With the other programs' declarations of a shared input, where those read other columns or ranges.
+    /// With the other programs' declarations of a shared input, table or output, where those have other columns or ranges.
     pub fn find_each(&self, name: &str) -> Result<(Found<'_>, Vec<Found<'_>>), Error> {
         let first = self.find(name)?;
-        let alike = self.all_relations().filter(|(.., it)| it.kind.is_input() && is_shared(it) && it.name == name);
+        let is_by_id =
+            |it: &Relation| it.kind.is_input() || it.has_setpoints() || it.kind == Kind::Table && it.key_len == 1;
+        let alike = self.all_relations().filter(|(.., it)| is_by_id(it) && is_shared(it) && it.name == name);
         let reads =
             |it: &Relation| (it.kind, Vec::from_iter(it.columns[1..].iter().map(|it| (it.name.clone(), it.range))));
         let mut distinct = Vec::<(&Program, RelationId, &Relation)>::new();

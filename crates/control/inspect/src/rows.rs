@@ -71,8 +71,10 @@ impl Inspector {
         }
         let (first, others) = world.find_each(name)?;
         let mut rows = self.rows_in(&world, first, name, &lines)?;
-        for other in others {
-            rows.add_readings(self.rows_in(&world, other, name, &lines)?);
+        let kind = first.0.relations[first.1].kind;
+        // Beyond the id, a key's cells are in the first declaration's order.
+        for other in others.into_iter().filter(|_| kind.is_input() || lines.iter().all(|it| it.len() == 1)) {
+            rows.join(self.rows_in(&world, other, name, &lines)?, kind);
         }
         Ok(rows)
     }
@@ -135,12 +137,13 @@ impl Inspector {
 }
 
 impl Rows {
-    /// Of an input that another program declares otherwise. A device has a row if either reads it, and a cell that neither reads is empty.
-    fn add_readings(&mut self, other: Rows) {
+    /// Of a relation that another program declares otherwise. An id has a row if either gives it one, and a cell that neither gives is empty.
+    fn join(&mut self, other: Rows, kind: Kind) {
         let own = std::mem::take(&mut self.table);
-        // The device comes first under any name, and the age last.
-        let values = [&own, &other.table].into_iter().flat_map(|it| &it.columns[1..it.columns.len() - 1]).unique();
-        let columns = Vec::from_iter(own.columns.first().into_iter().chain(values).chain(own.columns.last()).cloned());
+        // The id comes first under any name, and a reading's age or a setpoint's source last.
+        let end = |table: &Table| table.columns.len() - usize::from(kind != Kind::Table);
+        let values = [&own, &other.table].into_iter().flat_map(|it| &it.columns[1..end(it)]).unique();
+        let columns = Vec::from_iter(own.columns[..1].iter().chain(values).chain(&own.columns[end(&own)..]).cloned());
         let mut rows = indexmap::IndexMap::new();
         for table in [&own, &other.table] {
             let places =
@@ -153,7 +156,8 @@ impl Rows {
         }
         let doubtful = std::mem::take(&mut self.doubtful).into_iter().chain(other.doubtful);
         let device = |row: &Vec<Option<Cell>>| row.iter().flatten().join("");
-        self.doubtful = doubtful.filter(|row| !rows.contains_key(&device(row))).unique_by(device).collect();
+        self.doubtful =
+            doubtful.filter(|row| !(kind.is_input() && rows.contains_key(&device(row)))).unique_by(device).collect();
         self.freshness.oldest_ms = self.freshness.oldest_ms.max(other.freshness.oldest_ms);
         for (own, other) in self.key_ages.iter_mut().zip(other.key_ages) {
             own.oldest_ms = own.oldest_ms.max(other.oldest_ms);

@@ -1,7 +1,7 @@
 """The questions that known issues would answer otherwise. Only `--known` asks them."""
 
 from .first import PRIVATE
-from .rival import PLAIN, Rival
+from .rival import Rival
 
 
 def is_known(question: str, rival: Rival) -> bool:
@@ -11,9 +11,6 @@ def is_known(question: str, rival: Rival) -> bool:
         "a_limited_keys_range_ends_the_record_of_energy": is_past and rival.has_had(r"^input \w*power\(.*kw: [-\d]"),
         "another_teams_fresh_invents_a_dead_meters_energy": (
             is_silent and (is_past or relation == "voltage") and rival.has_had(r"^input .* fresh ")
-        ),
-        "another_teams_columns_turn_scadas_measurements_invalid": (
-            relation in PLAIN and question != "watch limit" and any(PLAIN[relation] not in it for it in rival.texts)
         ),
         "another_teams_view_turns_scadas_over_voltage_invalid": (
             relation in PRIVATE and rival.has_had(rf"^(view |state |alarm )?{relation}\(")
