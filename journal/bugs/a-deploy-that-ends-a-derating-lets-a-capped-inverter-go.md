@@ -6,6 +6,6 @@
 
 **Cause.** `let_go` spares a row that did not bite under the old program, though it would have under what is left of it.
 
-**Fix.** None yet.
+**Fix.** A row that a tighter rule hid is spared only if the programs' texts stay, and the row still bears on that device.
 
 **Test.** The story [`a_deploy_that_ends_a_derating_lets_a_capped_inverter_go`](../../testbed/checks/bugs/tests/teams/a_deploy_that_ends_a_derating_lets_a_capped_inverter_go.py).

@@ -20,7 +20,7 @@ pub struct Touched<'s> {
     ids: BTreeSet<&'s str>,
     /// The outputs and states that the rows can affect, each with its devices. `None` if that cannot be told.
     borne_on: Option<BorneOn<'s>>,
-    /// The halted programs that overlook some of the rows, each with what those would bear on at first hand.
+    /// The halted programs that overlook some of the rows, each with what those would bear on.
     overlooked: Vec<(&'s ProgramName, Option<BorneOn<'s>>)>,
     /// Whether it can end a program's claim on a device that another goes on setting, and whose plans then stay as they are.
     may_end_a_claim: bool,
@@ -45,17 +45,27 @@ impl<'s> Touched<'s> {
         let first = readers.first().and_then(|&(program, fact)| program.relations[fact].columns.first());
         let ids: Among =
             first.and_then(|first| keys.iter().map(|key| key.get(&first.name).map(String::as_str)).collect());
-        let each =
-            readers.iter().map(|&(program, fact)| devices_borne_on(program, &atlas.deployed, fact, ids.clone(), true));
-        let borne_on = each.collect::<Option<Vec<_>>>().map(|each| each.concat());
+        let in_one = |&(program, fact): &(&'s Program, RelationId), by_totals| {
+            devices_borne_on(program, &atlas.deployed, fact, ids.clone(), by_totals)
+        };
+        let in_all =
+            |by_totals| Some(readers.iter().map(|it| in_one(it, by_totals)).collect::<Option<Vec<_>>>()?.concat());
+        let borne_on = in_all(true);
         let is_one_of_them =
             |first: Option<&str>| first.zip(ids.as_ref()).is_none_or(|(first, ids)| ids.contains(first));
         let overlooks =
             |it: &Program| Halt::split(&it.source.text).1.is_some_and(|it| it.first_cells(fact).any(is_one_of_them));
         let halted = readers.iter().filter(|(program, _)| overlooks(program));
-        let overlooked = halted
-            .map(|&(it, fact)| (&it.name, devices_borne_on(it, &atlas.deployed, fact, ids.clone(), false)))
-            .collect();
+        // A total takes a row to all its group. If the row is for some devices at first hand, the rest are only bystanders.
+        let own = halted.clone().next().and_then(|_| in_all(false)).unwrap_or_default().into_iter();
+        let own = own.map(|(_, devices)| devices).collect::<Option<Vec<_>>>().map(|each| each.into_iter().flatten());
+        let own = own.map(BTreeSet::from_iter).filter(|it| !it.is_empty());
+        let narrow = |(name, devices): (&'s str, Among<'s>)| match (devices, &own) {
+            (Some(devices), Some(own)) => (name, Some(&devices & own)),
+            (devices, own) => (name, devices.or(own.clone())),
+        };
+        let overlooked =
+            halted.map(|it| (&it.0.name, in_one(it, true).map(|all| all.into_iter().map(narrow).collect()))).collect();
         let covers_by_it = |&(program, fact): &(&Program, RelationId)| {
             let read = program.rules.iter().filter(|rule| rule.failsafe).flat_map(|rule| rule.reads());
             !program.name.is_main() && program.relations_behind(read.map(|atom| atom.relation)).contains(&fact)

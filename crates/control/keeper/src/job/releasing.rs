@@ -71,6 +71,7 @@ fn let_go(
         |it: &&Program| bears_on_an_output(it, facts) && !(is_kept(it) && changed_rows(it, models).is_empty());
     let losers = Vec::from_iter(before.programs.checked().iter().filter(could_lose));
     losers.first()?;
+    let are_all_kept = losers.iter().all(|it| is_kept(it));
 
     let ((olds, old), (news, new)) = (before.open_to_run().ok()?, after.open_to_run().ok()?);
     let (mut search, mut held) = (Search { facts, planner, pieces: Vec::new() }, Bounds::default());
@@ -98,14 +99,17 @@ fn let_go(
         now.copied().into_iter().chain(otherwise).all(|it| it > was) && now.is_none_or(is_let_go)
     });
 
-    // The rows did not hold what was held as tightly without them. But any that keeps a device off is relied on.
+    // The rows did not hold what the grid model's own did. Nor what was held as tightly anyway, if the same rules still read them
+    // for that device. But any that keeps a device off is relied on.
     let mut by_the_model = Bounds::default();
     olds.iter()
         .for_each(|program| by_the_model.add(search.around(olds, program, models[0], devices(program, held.keys()))));
+    let goes_on = |key: &(String, Side)| are_all_kept && left.by_facts.contains_key(key);
     let bites =
         |side: &Side, was: Number| by_the_model.otherwise.get(side).copied().flatten().is_none_or(|it| it > was);
     held.retain(|key, &mut was| {
-        by_the_model.by_facts.get(key).is_none_or(|&it| it > was) && (was <= Number::ZERO || bites(&key.1, was))
+        by_the_model.by_facts.get(key).is_none_or(|&it| it > was)
+            && (was <= Number::ZERO || bites(&key.1, was) || !goes_on(key))
     });
     Some(held)
 }
