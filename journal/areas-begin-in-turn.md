@@ -12,6 +12,8 @@ All 3,000 gateways checked a seal, began a second plan and checked in with four 
 The turns use only what is left of the 1.5 s that delivery may take, and 0.5 s more, since delivery is slowest when turns are most needed. A change of one area does not wait at all.
 A scope that spans areas still begins together, since a note of the new plan is a sign that it has begun.
 
+The turns now [quicken while gateways keep up](cheap-changes.md#turns).
+
 **Test.** `the_areas_of_a_large_grid_begin_a_change_in_turn`.
 
 **Cost.** No bytes. A deploy to a large grid is in force up to about 1.8 s later. If every keeper dies during the turns, some areas stay on the old revision until they see a sign of the new one, as they could before if a word was lost.
