@@ -252,9 +252,9 @@ impl Overrides {
         self.directives.held().filter(|(_, held)| is_spent(held)).map(|(id, _)| id).chain(rejected).collect()
     }
 
-    /// A host has just given this. The others get a manifest from the keepers too, and all the pieces that it names, so they need no offer
-    /// of those. Any other piece may be here alone, such as a stop that was never saved.
-    fn note_what_the_keepers_are_spreading(&mut self, given: DirectiveId) {
+    /// A host has just given this. It offers a manifest to the others too, and all the pieces that it names, and says if it cannot reach
+    /// one. Those before it have missed their turns, and may lack it. Any other piece may be here alone, such as a stop that was never saved.
+    fn note_what_the_hosts_are_spreading(&mut self, given: DirectiveId, giver: NodeId) {
         let Overrides { directives, holdings, .. } = self;
         let mut ids = Vec::new();
         if let Some(piece) = directives.get(given) {
@@ -263,7 +263,7 @@ impl Overrides {
             let named = directives.pieces().filter(|(_, piece)| manifest.names_the_piece(piece.name()));
             ids.extend(named.map(|(id, _)| id).chain([given]));
         }
-        for host in directives.hosts.clone() {
+        for host in directives.hosts.clone().into_iter().skip_while(|&host| host != giver) {
             ids.iter().for_each(|&id| directives.note_that_it_has(host, id));
         }
     }
@@ -331,9 +331,7 @@ impl Gateway {
             }
             _ => out.counters.forged += 1,
         }
-        if self.overrides.directives.hosts.contains(&from) {
-            self.overrides.note_what_the_keepers_are_spreading(id);
-        }
+        self.overrides.note_what_the_hosts_are_spreading(id, from);
     }
 
     /// `None` unless it is a keeper's for this assignment's slice.

@@ -16,6 +16,7 @@ use poletop_plan::directive::{Directive, DirectiveId, FromTheField, Headcount, S
 use poletop_plan::manifest::{CheckedManifest, SealedManifest};
 use poletop_plan::permit::Handover;
 use poletop_plan::{KeyId, Label, NodeId, Revision, Revocations, SealedSlice, Signatures, SiteId};
+use poletop_protocol::Message;
 use poletop_protocol::directives::catching_up::CatchingUp;
 use poletop_protocol::directives::{Checked, DirectiveTalk, Directives, Given, HeadcountTalk, Held, LAST_TURN, TURN};
 use poletop_protocol::link::Sender;
@@ -44,6 +45,8 @@ pub struct Carrier {
     /// On a keeper's board, the peers that did not answer at the last look.
     silent: BTreeSet<NodeId>,
     next_look: Option<Instant>,
+    /// For each peer that does not answer: for how many rounds that has been so, since the last directive came.
+    unreached: BTreeMap<NodeId, u64>,
     /// Only the leader's board looks up addresses as a matter of course. These have been looked up for a directive.
     sought: BTreeSet<NodeId>,
     /// They are addressed at once and by themselves, since they may come by the thousand. All are reviewed at the next round.
@@ -240,6 +243,9 @@ impl Carrier {
             return Vec::new();
         }
         (self.has_had_news, self.must_store) = (!is_all_due, true);
+        if !pieces.is_empty() || !sites.is_empty() {
+            self.unreached.clear();
+        }
         if is_all_due {
             (self.has_new_peers, self.has_a_new_asker) = (false, false);
         }
@@ -258,6 +264,9 @@ impl Carrier {
         let due = self.directives.advance(out.now, &mut out.links);
         out.wake_by(due);
         self.headcounts.advance(&self.directives, out);
+        if out.round.is_some() {
+            self.tell_of_unreached_twins(stock, out);
+        }
         if out.round.is_some() && !self.found.is_empty() {
             self.found.retain(|&id| self.directives.knows(id));
             let found = self.found.iter().filter_map(|&id| self.directives.get(id).cloned()).collect();
@@ -268,6 +277,20 @@ impl Carrier {
         }
         if out.round.is_some() && std::mem::take(&mut self.must_store) {
             self.store(stock, out);
+        }
+    }
+
+    /// A gateway may be the only way to a twin that is cut off, and that serves others. They are told again, less and less often.
+    fn tell_of_unreached_twins(&mut self, stock: &Stock, out: &mut Outside) {
+        let rounds = |peer| (peer, self.unreached.get(&peer).map_or(1, |rounds| rounds + 1));
+        self.unreached = self.directives.silent_peers().map(rounds).collect();
+        let is_due = |twin: &&NodeId| self.unreached.get(twin).is_some_and(|rounds| rounds.is_power_of_two());
+        for SealedSlice { label, gateways, .. } in stock.current().filter(|it| it.label.hosts.contains(&out.me)) {
+            for &twin in label.hosts.iter().filter(is_due) {
+                for &gateway in gateways.iter() {
+                    out.links.send(gateway, Message::Directives(DirectiveTalk::Unreached(twin)));
+                }
+            }
         }
     }
 

@@ -204,3 +204,13 @@ fn a_gateway_is_asked_to_confirm_only_if_it_is_wanted_once_for_all_who_ask_and_s
     let cases = [(false, false), (true, false), (true, true)];
     assert_eq!(cases.map(|(is_wanted, answers)| questions_in_two_seconds(is_wanted, answers)), [0, 5, 2]);
 }
+
+#[test]
+fn a_host_has_its_gateways_offer_to_a_twin_that_does_not_answer() {
+    let mut victim = Victim::new(false, 0);
+    let (place, hosts) = (victim.meet(victim.gateway()), victim.slice.label.hosts.clone());
+    victim.say(hosts[1], give(Given::Piece(victim.crews().seal(|text| text.into()))));
+    victim.wait(PATIENCE * 10);
+    let unreached = |it| if let Message::Directives(DirectiveTalk::Unreached(twin)) = it { Some(twin) } else { None };
+    assert_eq!(Vec::from_iter(victim.told(place).into_iter().filter_map(unreached)), [hosts[2]; 6]);
+}

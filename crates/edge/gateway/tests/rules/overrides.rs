@@ -1049,3 +1049,21 @@ fn named_in_the_history(rig: &mut Rig) -> Vec<[String; 3]> {
     let named = report.history.unwrap().periods.into_iter().flat_map(|it| Period::decode(&it).unwrap().overrides);
     named.map(|it| [it.name, it.owner, it.reason]).collect()
 }
+
+#[test]
+fn a_gateway_offers_a_saved_override_only_to_hosts_that_may_lack_it() {
+    let offered = |rig: &mut Rig| {
+        rig.wait(ms(8_000));
+        let is_an_offer = |it: DirectiveTalk| matches!(it, DirectiveTalk::Offer(_));
+        Vec::from_iter(rig.hosts[..3].iter_mut().map(|host| host.directive_talk.drain(..).any(is_an_offer)))
+    };
+    let mut rig = long_limited_to(5.0);
+    rig.impose(at_most(0.0));
+    assert_eq!(offered(&mut rig), [false; 3]);
+    let later = Manifest { number: 9, ..rig.keepers.saves.clone() };
+    let manifest = Plan { saves: later, ..rig.hosts[0].plan.clone() }.manifest();
+    rig.say(1, Message::Directives(DirectiveTalk::Give(Given::Manifest(manifest))));
+    assert_eq!(offered(&mut rig), [true, false, false]);
+    rig.say(1, Message::Directives(DirectiveTalk::Unreached(id(HOSTS[2]))));
+    assert_eq!(offered(&mut rig)[1..], [false, true]);
+}

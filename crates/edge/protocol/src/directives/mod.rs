@@ -46,6 +46,8 @@ pub enum DirectiveTalk {
         lacks: Vec<DirectiveId>,
     },
     CatchingUp(catching_up::CatchingUp),
+    /// From a host to its gateways: this other host does not answer its offers, so they are to make their own.
+    Unreached(NodeId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -279,7 +281,11 @@ impl Directives {
                 has.iter().for_each(|&id| self.note_that_it_has(from, id));
                 links.send(from, Message::Directives(DirectiveTalk::Stock { has, lacks }));
             }
-            DirectiveTalk::CatchingUp(_) => {}
+            DirectiveTalk::Unreached(host) if self.hosts.contains(&from) && self.hosts.contains(&host) => {
+                self.handle_connected(host, now);
+                self.hurry(host, now);
+            }
+            DirectiveTalk::CatchingUp(_) | DirectiveTalk::Unreached(_) => {}
             DirectiveTalk::Stock { has, lacks } => {
                 let find = |id| if self.knows(id) { Some(id) } else { self.named(id).map(Directive::id) };
                 let lacks = Vec::from_iter(lacks.into_iter().take(MOST_OFFERED).filter_map(find));
