@@ -138,13 +138,17 @@ impl Computations {
         &self.in_use
     }
 
-    /// Gives the table to the newest of the `known` plans, and to each that is wanted below or by the parent's `answer`.
+    /// Gives the table to the newest of the `known` plans, and to each that is wanted below or by the parent's `answer`. A standby may
+    /// have had no answer lately, so below the root it also goes by the plans that its children send for.
     pub fn see(&mut self, table: &Sight, known: &[Arc<Part>], answer: Option<&Frame>, out: &mut Outside) {
         let is_wanted = |it: &Revision| table.frames.iter().flatten().any(|heard| heard.frame.wanted.contains(it));
         let revisions = || known.iter().map(|part| part.revision);
         self.wanted = revisions().filter(is_wanted).collect();
+        let sent = table.frames.iter().flatten().flat_map(|heard| heard.frame.all());
+        let has_a_parent = known.last().is_some_and(|part| part.parent.is_some());
         let is_in_use = |it: &Revision| {
             self.wanted.contains(it)
+                || has_a_parent && sent.clone().any(|frame| frame.edition.revision == *it && frame.shares.is_some())
                 || answer.is_some_and(|answer| answer.wanted.contains(it))
                 || Some(*it) == revisions().next_back()
         };
