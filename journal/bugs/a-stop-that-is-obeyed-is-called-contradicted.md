@@ -6,6 +6,8 @@
 
 **Cause.** In `controller/src/directives/headcount.rs`, once a gateway has given an unsettled answer, each further host waits 3 s for its turn. The third's turn is at 6 s, and a count lasts 5 s. So the first answer stands as the last.
 
-**Not fixed.** Every host's turn could fall within the count, or the next could begin when the first falls silent.
+**Fix.** The turns for such a gateway are now at 2, 3 and 4 s.
+
+**Cost.** Equipment that takes over 2 s to obey has its gateway asked by a second host.
 
 **Test.** The story `a_stop_that_is_obeyed_is_called_contradicted_after_two_poles_die`.

@@ -22,8 +22,6 @@ const REPORT_GAP: Duration = Duration::from_millis(100);
 const ASK_GAP: Duration = Duration::from_millis(400);
 /// How long each depot or host is left to answer before the next is asked too. A gateway that has answered is asked again this seldom.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// The turns are so many times as long for a gateway that has answered, and waits only for its equipment.
-const SLOWER: u32 = 3;
 const MOST_AT_ONCE: usize = 256;
 
 /// Whom a count asks: depots, hosts or gateways.
@@ -235,7 +233,8 @@ impl Count {
         let is_due = |gateway: &NodeId, place: u8| match &self.confirmations[gateway] {
             Some(answer) if answer.is_settled() => false,
             _ if level == Level::Sites => self.wanted.contains(gateway),
-            Some(_) => age >= PATIENCE * SLOWER * place.into(),
+            // It waits only for its equipment, unless the first host has died since.
+            Some(_) => place == 0 || age >= PATIENCE * (u32::from(place) + 1),
             None => age >= PATIENCE * place.into(),
         };
         for (&peer, branch) in &self.branches {
