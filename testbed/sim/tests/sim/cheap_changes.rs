@@ -33,8 +33,10 @@ fn grid(length: f64) -> Stage {
     stage
 }
 
-/// For each gateway, from second 3 on: the datagrams on its own link, and those between controllers.
+/// For each gateway, from second 3 on: the datagrams on its own link, and those between controllers. One packet that was lost on
+/// its way to a large site would add a fifth, so none is.
 fn datagrams(stage: Stage) -> [f64; 2] {
+    let stage = stage.with_no_loss();
     let record = simulate(&stage.0, Default::default()).unwrap();
     let first = record.run.zero.seconds() as usize + 3;
     let sum = |by_second: &Vec<u32>| by_second.iter().skip(first).sum::<u32>() as f64;
@@ -52,11 +54,11 @@ fn a_change_costs_each_gateway_few_datagrams() {
     let stopped = || grid(8.0).impose(0.0, Override::stop());
     let [still, under_a_stop] = [grid(8.0), stopped()].map(datagrams);
     let changes = [
-        ("a deploy", grid(8.0).deploy(4.0, program(2)), still, [5.0, 4.5]),
-        ("a fact", grid(8.0).ask(4.0, Request::PutFile { relation: "spared".into(), file }), still, [5.0, 4.5]),
-        ("a stop", grid(8.0).impose(4.0, Override::stop()), still, [5.5, 2.0]),
-        ("a lift", stopped().lift(4.0, "stop"), under_a_stop, [3.5, 1.5]),
-        ("a deploy under a stop", stopped().deploy(4.0, program(2)), under_a_stop, [5.0, 4.5]),
+        ("a deploy", grid(8.0).deploy(4.0, program(2)), still, [4.4, 3.4]),
+        ("a fact", grid(8.0).ask(4.0, Request::PutFile { relation: "spared".into(), file }), still, [4.4, 3.4]),
+        ("a stop", grid(8.0).impose(4.0, Override::stop()), still, [5.4, 1.5]),
+        ("a lift", stopped().lift(4.0, "stop"), under_a_stop, [3.5, 1.0]),
+        ("a deploy under a stop", stopped().deploy(4.0, program(2)), under_a_stop, [4.4, 3.4]),
     ];
     for (name, stage, without, most) in changes {
         let with = datagrams(stage);
