@@ -25,8 +25,8 @@ Only the last was built. A memo is read whenever it has come. An output's is wri
 ## A time that outlasts a start
 
 My first try dated a jump by the calendar alone. The story still failed, because its board had no trusted clock, and many in the field will have none.
-A memo now counts from 1970 if the calendar is trusted, and otherwise from the board's boot, which it names. If neither can be read back, the start is taken for the last jump, as it always was.
-The two ends allow 0.3 s for error. So a report can act twice only if a trusted calendar is wrong by more than that and the report's age at the jump.
+My second preferred a trusted calendar to the board's own clock, and a tester (a model) had one report act twice by stepping it 3 s.
+A memo now has both times, and names the board's boot. Within that boot the board's clock decides. Otherwise a trusted calendar does, with 10 s allowed for error. With neither, the start is taken for the last jump, as it always was.
 
 ## What it costs
 

@@ -6,7 +6,7 @@
 
 **Cause,** by that engineer's account. The keepers hand on their own row, which is older than the hosts' ([one memory](../one-memory.md)).
 
-**Fix.** Under a program with states, a release is refused unless some controller has shown the holder's record, or every area is in reach. A gateway that has never had a trip may have no record, which is why the second is needed.
+**Fix.** Under a program with states, a release is refused unless half of the holder's hosts have shown its record, or half of every site's hosts are in reach. A gateway that has never had a trip may have no record, which is why the second is needed.
 
 **Cost.** If the hosts are gone for good, the gateway must be revoked, which now keeps the keepers' rows.
 

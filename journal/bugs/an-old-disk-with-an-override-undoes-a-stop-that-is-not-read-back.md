@@ -6,8 +6,8 @@
 
 **Cause,** by that engineer's account. `only_ends_a_lease` in `crates/edge/drivers/src/socket/client.rs` gives way to any override on the disk.
 
-**Fix.** Only an override that has come since the start, and holds the fail-safe at one of its bounds, needs the write. Under any other, the client is told that its lease has ended.
+**Fix.** Only an override that holds the fail-safe at one of its bounds needs the write. Under any other, the client is told that its lease has ended.
 
-**Cost.** An override that a client missed before the restart reaches it only once the gateway has a permit.
+**Cost.** None. An old disk's override that is tighter than the fail-safe is still written, which the open story `an_old_disks_tight_override_undoes_a_stop_that_is_not_read_back` shows. Sparing that too hid an override from a client that had missed it, so it was undone. The disk would have to say which overrides have been delivered.
 
 **Test.** The story [`an_old_disk_with_an_override_undoes_a_stop_that_is_not_read_back`](../../testbed/checks/bugs/tests/core/an_old_disk_with_an_override_undoes_a_stop_that_is_not_read_back.py).

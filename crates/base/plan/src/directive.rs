@@ -91,7 +91,7 @@ pub enum FromTheField {
     Save(u64),
     /// A gateway has shown these, in case the keepers have lost them.
     Revocations(Vec<crate::AnyRevocation>),
-    /// The rows of this gateway's record, as some host has it. Its signature has been checked.
+    /// The rows of this gateway's record, as some host has it. Its signature has been checked. None at all say that enough hosts have answered.
     Remembered(NodeId, Vec<crate::kept::SavedState>),
     /// Each replaces any earlier one of its gateway.
     Confirmations(Headcount, Vec<(NodeId, Confirmation)>),

@@ -8,19 +8,31 @@ use poletop_plan::directive::FromTheField;
 use poletop_protocol::Message;
 use poletop_protocol::link::Sender;
 use poletop_protocol::record::{Kept, Name, Record, RecordTalk, contents};
-use poletop_protocol::timing::RETRY;
+use poletop_protocol::timing::PATIENCE;
 
-use crate::{Action, Controller};
+use crate::{Action, Controller, Instant};
 
-pub struct Records(BTreeMap<NodeId, Kept>);
+pub struct Records {
+    kept: BTreeMap<NodeId, Kept>,
+    /// On the leader's board: when each controller last answered for each gateway.
+    answers: BTreeMap<(NodeId, NodeId, Answer), Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Answer {
+    Record,
+    /// A depot hears half of the hosts of each site that it stocks, so any record among them has been shown.
+    AllWereAsked,
+}
 
 impl Records {
     pub fn new(stored: Vec<(NodeId, Record)>) -> Records {
-        Records(stored.into_iter().map(|(gateway, record)| (gateway, record.into())).collect())
+        let kept = stored.into_iter().map(|(gateway, record)| (gateway, record.into())).collect();
+        Records { kept, answers: BTreeMap::new() }
     }
 
     pub fn name_of(&self, gateway: NodeId) -> Name {
-        self.0.get(&gateway).map(Kept::name).unwrap_or_default()
+        self.kept.get(&gateway).map(Kept::name).unwrap_or_default()
     }
 }
 
@@ -40,7 +52,7 @@ impl Controller {
     }
 
     fn hear_of_its_own_record(&mut self, gateway: NodeId, talk: RecordTalk) {
-        let (kept, out) = (self.records.0.entry(gateway).or_default(), &mut self.out);
+        let (kept, out) = (self.records.kept.entry(gateway).or_default(), &mut self.out);
         let before = kept.name();
         let reply = kept.answer(talk);
         if kept.name() != before {
@@ -56,24 +68,15 @@ impl Controller {
         }
     }
 
-    /// A gateway that has never had a trip may have no record. That is known once every area is in reach.
     pub(crate) fn ask_for_records(&mut self, gateways: Vec<NodeId>) {
-        let Controller { stock, out, .. } = self;
-        let wanted = Message::Record(RecordTalk::Wanted { gateways: gateways.clone(), is_to_pass_on: true });
-        for depot in stock.all_depots() {
-            out.links.send(depot, wanted.clone());
-            out.links.send(depot, Message::Ping);
-        }
-        if stock.reaches_every_site(|depot| depot == out.me || out.links.heard(depot) > Some(out.now - RETRY)) {
-            let none = |gateway| Action::FromTheField(FromTheField::Remembered(gateway, Vec::new()));
-            out.actions.extend(gateways.into_iter().map(none));
-        }
+        let wanted = Message::Record(RecordTalk::Wanted { gateways, is_to_pass_on: true });
+        self.stock.all_depots().into_iter().for_each(|to| self.out.links.send(to, wanted.clone()));
     }
 
     fn show_records(&mut self, gateways: Vec<NodeId>, is_to_pass_on: bool) {
         let Controller { records, stock, out, .. } = self;
         for gateway in BTreeSet::from_iter(&gateways) {
-            let Some(kept) = records.0.get(gateway) else { continue };
+            let Some(kept) = records.kept.get(gateway) else { continue };
             // This board may have one too.
             for &keeper in stock.sources.keepers().iter().chain([&out.me]) {
                 out.links.send(keeper, Message::Record(RecordTalk::Of(*gateway, kept.record().clone())));
@@ -84,18 +87,42 @@ impl Controller {
         for &host in BTreeSet::from_iter(hosts) {
             let gateways = gateways.clone();
             out.links.send(host, Message::Record(RecordTalk::Wanted { gateways, is_to_pass_on: false }));
+            out.links.send(host, Message::Ping);
+        }
+        let is_heard = |&&host: &&NodeId| host == out.me || out.links.heard(host) > Some(out.now - PATIENCE);
+        let mut sites = stock.current().map(|slice| &slice.label.hosts);
+        if is_to_pass_on && sites.all(|hosts| 2 * hosts.iter().filter(is_heard).count() >= hosts.len()) {
+            for &keeper in stock.sources.keepers().iter().chain([&out.me]) {
+                let none = |&gateway| Message::Record(RecordTalk::Of(gateway, Record::default()));
+                gateways.iter().map(none).for_each(|none| out.links.send(keeper, none));
+            }
         }
     }
 
+    /// No rows at all tell the keeper that it has heard enough: half of the hosts that the record names, or else every area.
     fn open_for_the_keeper(&mut self, from: NodeId, gateway: NodeId, record: &Record) {
-        if *record == Record::default() || !self.out.links.may_show_a_seal(from) {
-            return;
-        }
-        match contents::open(record, &*self.check_seal) {
-            Some((memory, key)) if key.holder == gateway && !self.stock.revocations.bars(key) => {
-                self.out.actions.push_back(Action::FromTheField(FromTheField::Remembered(gateway, memory.rows)));
+        let Controller { records: Records { answers, .. }, stock, out, .. } = self;
+        answers.retain(|_, at| out.now - *at < PATIENCE);
+        let has_heard_enough = if *record == Record::default() {
+            answers.insert((gateway, from, Answer::AllWereAsked), out.now);
+            stock.reaches_every_site(|depot| answers.contains_key(&(gateway, depot, Answer::AllWereAsked)))
+        } else if out.links.may_show_a_seal(from) {
+            let opened = contents::open(record, &*self.check_seal);
+            let Some((memory, _)) = opened.filter(|(_, key)| key.holder == gateway && !stock.revocations.bars(*key))
+            else {
+                return out.links.note_forgery(from);
+            };
+            if !memory.rows.is_empty() {
+                out.actions.push_back(Action::FromTheField(FromTheField::Remembered(gateway, memory.rows)));
             }
-            _ => self.out.links.note_forgery(from),
+            answers.insert((gateway, from, Answer::Record), out.now);
+            let shown = memory.hosts.iter().filter(|it| answers.contains_key(&(gateway, it.id(), Answer::Record)));
+            2 * shown.count() >= memory.hosts.len()
+        } else {
+            false
+        };
+        if has_heard_enough {
+            out.actions.push_back(Action::FromTheField(FromTheField::Remembered(gateway, Vec::new())));
         }
     }
 }

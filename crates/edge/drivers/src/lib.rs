@@ -150,12 +150,9 @@ impl Drivers {
     }
 
     /// The same, for one that is not to be sent if the device's timer shows that it has no value whose lease has ended.
-    pub fn end_lease(&self, write: Write, may_raise: bool, is_bounded_anew: bool) {
+    pub fn end_lease(&self, write: Write, may_raise: bool) {
         let lower = !may_raise && *write.output == *poletop_plan::vocabulary::LIMIT;
-        self.send(Command::WriteUnless(
-            write,
-            Spared { lower, unleased: true, unknown: !may_raise && !is_bounded_anew },
-        ));
+        self.send(Command::WriteUnless(write, Spared { lower, unleased: true, unknown: !may_raise }));
     }
 
     /// What overrides allow the output. No value is rounded to beyond that, and no removed equipment is sent one that is.

@@ -2,6 +2,8 @@
 //!
 //! Each memo is a stamped row, so it outlasts the disk and moves with the device. Nothing waits for one to be saved.
 
+use std::time::Duration;
+
 use poletop_number::Number;
 use poletop_plan::kept::SavedState;
 use poletop_plan::{DeviceName, Revision};
@@ -25,9 +27,11 @@ pub enum Topic {
     Ahead,
 }
 
-pub type Memo = [Option<Number>; 3];
-pub const BLANK: Memo = [None; 3];
-const COLUMNS: [&str; 3] = ["1", "2", "3"];
+pub type Memo = [Option<Number>; 4];
+pub const BLANK: Memo = [None; 4];
+const COLUMNS: [&str; 4] = ["1", "2", "3", "4"];
+/// Two trusted calendars, or one before and after a reboot, are taken to agree within this.
+const CALENDAR_ERROR: Duration = Duration::from_secs(10);
 
 /// What can give a time a meaning beyond this start.
 #[derive(Clone, Copy)]
@@ -87,21 +91,18 @@ impl Memos<'_> {
         written.filter_map(|row| Topic::of(row).map(|(topic, name)| (&row.device, name, topic, read(row))))
     }
 
-    /// For [`Topic::Acted`]. It counts seconds since 1970, or else since the board's boot, which it then names.
+    /// For [`Topic::Acted`]. It counts seconds since 1970, and since the board's boot, which it names.
     pub fn of_a_deed(&self, time: Instant, standing: Option<Number>) -> Memo {
-        let (micros, boot) = match self.clocks.calendar {
-            Some(Calendar { at, unix_ms, .. }) => (unix_ms * 1_000 + (time.0 - at.0), None),
-            None => (time.0, self.clocks.boot.or(Some(Number::LARGEST))),
-        };
-        [Some(Number::from_millionths(micros.into()).unwrap_or(Number::LARGEST)), standing, boot]
+        let seconds = |micros: i64| Number::from_millionths(micros.into()).ok();
+        let date = self.clocks.calendar.and_then(|it| seconds(it.unix_ms * 1_000 + (time.0 - it.at.0)));
+        [date.or(Some(Number::LARGEST)), standing, self.clocks.boot, self.clocks.boot.and(seconds(time.0))]
     }
 
-    /// The latest that its time can have been, if that is before `limit`.
-    pub fn time_of(&self, [date, _, boot]: Memo, limit: Instant) -> Instant {
-        let zero = match boot {
-            None => self.clocks.calendar.map(|it| it.at.0 - it.unix_ms * 1_000),
-            Some(_) => (boot == self.clocks.boot).then_some(0),
-        };
-        zero.zip(date).map_or(limit, |(zero, date)| limit.min(Instant(zero + date.millionths()) + DATING_ERROR))
+    /// The latest that its time can have been, if that is before `limit`. Only the board's own clock is never stepped.
+    pub fn time_of(&self, [date, _, boot, uptime]: Memo, limit: Instant) -> Instant {
+        let exact = uptime.filter(|_| boot == self.clocks.boot).map(|it| Instant(it.millionths()) + DATING_ERROR);
+        let dated = |(it, date): (Calendar, Number)| Instant(it.at.0 - it.unix_ms * 1_000 + date.millionths());
+        let rough = self.clocks.calendar.zip(date).map(|it| dated(it) + CALENDAR_ERROR);
+        exact.or(rough).map_or(limit, |time| time.min(limit))
     }
 }

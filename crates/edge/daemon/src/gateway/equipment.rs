@@ -140,9 +140,7 @@ impl Driver for Equipment {
             Action::Write(write) => drivers.write(theirs(write)),
             Action::WriteIfVacant(write) => drivers.write_if_vacant(theirs(write)),
             Action::WriteUnlessHigher(write) => drivers.write_unless_higher(theirs(write)),
-            Action::EndLease { write, may_raise, is_bounded_anew } => {
-                drivers.end_lease(theirs(write), may_raise, is_bounded_anew)
-            }
+            Action::EndLease { write, may_raise } => drivers.end_lease(theirs(write), may_raise),
             Action::Bound { device, output, allowed } => drivers.bound(device, output, allowed),
             Action::Watch { device, output } => drivers.watch(device, output),
             Action::LeaveAlone { device, output } => drivers.leave_alone(device, output),

@@ -266,8 +266,8 @@ impl Client {
         let Some((spared, value)) = self.ledger.spared(output) else { return false };
         let (allowed, held) = (self.ledger.allowed(output), state.last_read.get(output).copied());
         let tightens = allowed.is_pinned() || spared.lower && (value <= Number::ZERO || held.is_some());
-        let is_within = held.is_none_or(|held| allowed.includes(held));
-        state.knows_ended && spared.unknown && !tightens && is_within
+        let is_within = held.map_or(!allowed.is_bounded_at(value), |held| allowed.includes(held));
+        state.knows_ended && spared.unknown && !tightens && (is_within || self.awaits_a_reading(state, output))
     }
 
     fn wanted(&self, output: &OutputName) -> Option<Number> {

@@ -368,7 +368,7 @@ fn the_end_of_an_earlier_starts_lease_replaces_only_a_value_that_has_a_timer() {
         let mut gateway = Gateway::start(&device.sunspec("a", &format!("timeout_ms = 600000\n{more}")));
         let allowed = Allowed { at_least: Some(poletop_number::Number::from_f64(at_least)), at_most: None };
         gateway.drivers.bound(crate::rig::name("a"), "limit".into(), allowed);
-        gateway.drivers.end_lease(crate::rig::unnumbered("a"), true, false);
+        gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
         gateway.flush();
         gateway.await_more("a", 3);
         assert_eq!(device.get(PERCENT), percent);
@@ -380,7 +380,7 @@ fn a_device_that_was_spared_gets_that_failsafe_once_it_shows_no_setpoint_as_at_f
     let device = Device::over_tcp();
     device.state().registers.extend([(PERCENT, 60), (SWITCH, 1), (TIMER, 0)]);
     let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000\nrevert_s = 3"));
-    gateway.drivers.end_lease(crate::rig::unnumbered("a"), true, false);
+    gateway.drivers.end_lease(crate::rig::unnumbered("a"), true);
     gateway.flush();
     gateway.await_more("a", 3);
     assert_eq!(device.get(PERCENT), 60);

@@ -213,6 +213,6 @@ fn a_removed_inverter_whose_timer_reads_zero_gets_its_failsafe() {
     crashed.await_status("a limit", "written");
     crashed.await_more("a", 2 * 8);
     let gateway = crashed.restart("");
-    gateway.drivers.end_lease(unnumbered("a"), true, false);
+    gateway.drivers.end_lease(unnumbered("a"), true);
     device.await_value(PERCENT, 30);
 }

@@ -375,7 +375,7 @@ fn a_failsafe_that_must_not_raise_a_limit_is_withheld_while_the_client_reads_a_l
 #[test]
 fn a_gateway_that_may_be_out_of_date_only_ends_a_lease_until_it_can_see_that_it_tightens() {
     let (folder, gateway) = start();
-    gateway.drivers.end_lease(unnumbered("a"), false, false);
+    gateway.drivers.end_lease(unnumbered("a"), false);
     let mut client = Client::connect(&folder, json!({"type": "offer", "devices": ["d/a"], "ended": true}));
     assert_eq!(client.receive(), json!({"type": "ended", "device": "d/a", "output": "limit", "failsafe": 1.5}));
     client.send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "written", "value": 5}));
@@ -386,7 +386,7 @@ fn a_gateway_that_may_be_out_of_date_only_ends_a_lease_until_it_can_see_that_it_
 #[test]
 fn a_client_that_has_not_said_that_it_knows_ended_is_written_the_failsafe() {
     let (folder, gateway) = start();
-    gateway.drivers.end_lease(unnumbered("a"), false, false);
+    gateway.drivers.end_lease(unnumbered("a"), false);
     let write = Client::offering(&folder, "d/a").receive();
     assert_eq!((&write["type"], &write["value"]), (&json!("write"), &json!(1.5)));
 }

@@ -123,7 +123,7 @@ impl Held {
     pub fn recall_its_deed(&mut self, memo: impl FnOnce() -> Memo, memos: &Memos, out: &Outside) -> bool {
         let (is_news, is_migrated) = (self.deed.is_none(), out.disk.saved().is_migrated);
         self.deed.get_or_insert_with(|| match memo() {
-            memo @ [Some(_), standing, _] => Deed { at: memos.time_of(memo, self.acted), standing, is_new: false },
+            memo @ [Some(_), standing, ..] => Deed { at: memos.time_of(memo, self.acted), standing, is_new: false },
             _ if is_migrated => Deed { at: self.acted, standing: None, is_new: true },
             _ => Deed { at: Instant::LONG_AGO, standing: None, is_new: false },
         });

@@ -189,12 +189,8 @@ impl Port {
         let has_caught_up = out.permit_number.is_some() && !self.may_lack_a_bound(declared);
         // A settled value may be beyond what a schedule or a state now allows.
         let is_narrowed = self.assigned.as_ref().and_then(|(_, kind)| kind.failsafe()).is_some_and(|it| it != declared);
-        let allowed = self.bounding.allowed;
-        let is_bounded_anew = allowed.is_bounded_at(failsafe) && !self.bounding.on_disk.is_bounded_at(failsafe);
         let action = match write.clone() {
-            write if !is_narrowed || newest.is_some() => {
-                Action::EndLease { write, may_raise: has_caught_up, is_bounded_anew }
-            }
+            write if !is_narrowed || newest.is_some() => Action::EndLease { write, may_raise: has_caught_up },
             write if !has_caught_up && *self.name == *LIMIT => Action::WriteUnlessHigher(write),
             write => Action::Write(write),
         };

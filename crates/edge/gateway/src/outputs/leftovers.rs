@@ -33,7 +33,6 @@ impl Outputs {
     /// those that the disk lists.
     pub fn note_owed_failsafes(&mut self, out: &Outside) {
         for port in &mut self.ports {
-            port.bounding.on_disk = port.bounding.allowed;
             match &mut port.dropping {
                 Some(dropping) => dropping.was_made_safe |= dropping.unclaimed.is_none(),
                 None => port.writer.owed = port.assigned_failsafe(),

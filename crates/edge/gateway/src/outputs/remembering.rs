@@ -14,7 +14,7 @@ impl Outputs {
             let Some(port) = self.ports.find_mut(device, |port| port.is(device, name)) else { continue };
             match (topic, memo) {
                 (Topic::Had, [Some(own), ..]) => port.recall_its_own(own),
-                (Topic::Stopped, [at_least, at_most, _]) => port.recall_a_stop(Allowed { at_least, at_most }, out),
+                (Topic::Stopped, [at_least, at_most, ..]) => port.recall_a_stop(Allowed { at_least, at_most }, out),
                 (Topic::Unleased, _) if port.is_hold() => port.writer.owed = None,
                 _ => {}
             }
@@ -61,10 +61,12 @@ impl Port {
     /// `None` if it knows no better than the memo.
     fn memo(&self, topic: Topic) -> Option<Memo> {
         match topic {
-            Topic::Had => self.unclaimed().map_or(Some(BLANK), |it| Some([it.own_if_owed()?, None, None])),
-            Topic::Stopped => Some(self.bounding.defiance().map_or(BLANK, |it| [it.at_least, it.at_most, None])),
+            Topic::Had => self.unclaimed().map_or(Some(BLANK), |it| Some([it.own_if_owed()?, None, None, None])),
+            Topic::Stopped => Some(self.bounding.defiance().map_or(BLANK, |it| [it.at_least, it.at_most, None, None])),
             Topic::Unleased if self.is_leased() => Some(BLANK),
-            Topic::Unleased => (self.was_leased && self.debt().is_none()).then_some([Some(Number::ONE), None, None]),
+            Topic::Unleased => {
+                (self.was_leased && self.debt().is_none()).then_some([Some(Number::ONE), None, None, None])
+            }
             Topic::Acted | Topic::Ahead => None,
         }
     }

@@ -49,7 +49,7 @@ impl States {
         };
         if std::mem::replace(&mut self.compared, self.assigned) != self.assigned {
             for state in self.states.iter().filter(|it| it.spec.kind == StateKind::Plain && is_ahead(it)) {
-                memos.set(&state.device, &state.name, Topic::Ahead, [Some(Number::ONE), None, None]);
+                memos.set(&state.device, &state.name, Topic::Ahead, [Some(Number::ONE), None, None, None]);
             }
         }
         let noted = memos.all().filter(|it| it.2 == Topic::Ahead);

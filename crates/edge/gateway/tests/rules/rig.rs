@@ -272,7 +272,7 @@ impl Rig {
                     host.links.handle_datagram(address(99), &datagram.bytes);
                 }
             }
-            Action::WriteUnlessHigher(write) | Action::EndLease { write, may_raise: false, .. } => {
+            Action::WriteUnlessHigher(write) | Action::EndLease { write, may_raise: false } => {
                 self.carry_out(Action::Write(write));
                 (self.must_not_raise, self.only_ends_a_lease) = (true, only_ends_a_lease);
             }

@@ -22,7 +22,7 @@ pub struct Recollection {
     /// When the hosts were first asked, for each request that waits.
     began: BTreeMap<String, Instant>,
     asked: Option<Instant>,
-    /// When there was last word of each holder's record, if only that there is none.
+    /// When enough of each holder's hosts were last known to have shown what they have.
     heard: BTreeMap<NodeId, Instant>,
 }
 
@@ -77,7 +77,9 @@ impl Keeper {
         if !self.is_in_office() || !self.is_within(self.desk.permits.office.recollection.asked, PATIENCE) {
             return;
         }
-        self.desk.permits.office.recollection.heard.insert(gateway, self.now);
+        if rows.is_empty() {
+            self.desk.permits.office.recollection.heard.insert(gateway, self.now);
+        }
         let (custody, drops) = (&self.ahead().custody, &self.ahead().content.dropped_states);
         rows.retain(|row| {
             let copy = custody.states_of(&row.device, drops).find(|copy| copy.name == row.name);
