@@ -6,6 +6,8 @@
 
 **Cause.** A [memo](../memos.md) dates a jump by the calendar whenever that is trusted, even where the board's own clock would be exact.
 
-**Fix.** None yet.
+**Fix.** Within one boot of the board, its own clock dates the jump. Otherwise a calendar is allowed 10 s of error.
+
+**Cost.** After a reboot or a move, a report from within 10 s of the last jump does not act. A calendar that is wrong by more can still let one act twice.
 
 **Test.** The story [`a_calendar_that_is_put_forward_has_a_report_act_twice`](../../testbed/checks/bugs/tests/equipment/a_calendar_that_is_put_forward_has_a_report_act_twice.py).

@@ -6,6 +6,8 @@
 
 **Cause.** `reverts_above` compares the reversion value with the fail-safe as declared, and not with what the registers can hold of that.
 
-**Fix.** None yet.
+**Fix.** The reversion value is compared with what the inverter can hold of the fail-safe.
+
+**Cost.** None.
 
 **Test.** The story [`a_put_is_never_confirmed_under_a_negative_failsafe`](../../testbed/checks/bugs/tests/teams/a_put_is_never_confirmed_under_a_negative_failsafe.py).

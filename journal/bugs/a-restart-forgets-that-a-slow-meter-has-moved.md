@@ -6,6 +6,8 @@
 
 **Cause.** A gateway keeps the time at which a meter came only in memory, and doubts no device of a start's first assignment.
 
-**Fix.** None yet.
+**Fix.** When a meter comes with a report in doubt, the gateway leaves [a memo](../memos.md) of the time, which each start reads from its disk.
+
+**Cost.** One row for such a meter. An empty disk still forgets.
 
 **Test.** The story [`a_restart_forgets_that_a_slow_meter_has_moved`](../../testbed/checks/bugs/tests/teams/a_restart_forgets_that_a_slow_meter_has_moved.py).

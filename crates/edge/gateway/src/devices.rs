@@ -11,14 +11,14 @@ use poletop_protocol::report::is_clock;
 
 use crate::Instant;
 use crate::kept_rows::Rows;
-use crate::memos::Clocks;
+use crate::memos::{Clocks, Topic};
 use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::recent::Stay;
 use crate::sensors::{SensorId, Sensors};
 use crate::states::States;
 use crate::timetables::Timetables;
-use crate::wiring::Wiring;
+use crate::wiring::{Absence, Wiring};
 
 /// How long a new plan waits for a state whose permit is on its way.
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
@@ -36,6 +36,7 @@ pub struct Devices {
     pub wiring: Wiring,
     /// That of the board.
     pub boot: Option<u32>,
+    has_recalled_moves: bool,
 }
 
 impl Devices {
@@ -49,6 +50,7 @@ impl Devices {
             clock: LogicalClock::new(now),
             wiring: Wiring::new(now),
             boot: None,
+            has_recalled_moves: false,
         }
     }
 
@@ -63,11 +65,22 @@ impl Devices {
         }
         self.timetables.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
         self.sensors.follow(&assignment.duties, out.now);
+        let clocks = self.clocks();
+        let mut memos = self.states.memos(clocks);
+        for (device, came) in self.sensors.newcomers_in_doubt(out.now) {
+            memos.set(device, "", Topic::Came, memos.of_a_deed(came, None));
+        }
     }
 
     /// Says whether an answer that was refused may now be taken.
     pub fn read_memos(&mut self, out: &mut Outside) -> bool {
         let clocks = self.clocks();
+        if !std::mem::replace(&mut self.has_recalled_moves, true) {
+            let memos = self.states.memos(clocks);
+            for (device, .., memo) in memos.all().filter(|it| it.2 == Topic::Came) {
+                self.sensors.note_absence(device, Absence { came: memos.time_of(memo, out.now), ..Absence::NONE });
+            }
+        }
         self.outputs.read_memos(&self.states.memos(clocks), out) | self.states.read_memos(clocks)
     }
 

@@ -25,6 +25,8 @@ pub enum Topic {
     Acted,
     /// A state has left its starts, and another program's namesake, which began later, has yet to agree with it.
     Ahead,
+    /// When a slow meter came here, with a report that may not have been its last.
+    Came,
 }
 
 pub type Memo = [Option<Number>; 4];
@@ -42,7 +44,7 @@ pub struct Clocks {
 }
 
 impl Topic {
-    const ALL: [Topic; 5] = [Topic::Had, Topic::Stopped, Topic::Unleased, Topic::Acted, Topic::Ahead];
+    const ALL: [Topic; 6] = [Topic::Had, Topic::Stopped, Topic::Unleased, Topic::Acted, Topic::Ahead, Topic::Came];
 
     /// It follows the name of the output or state. None of those has a space.
     fn suffix(self) -> &'static str {
@@ -52,6 +54,7 @@ impl Topic {
             Topic::Unleased => " unleased",
             Topic::Acted => " acted",
             Topic::Ahead => SavedState::AHEAD,
+            Topic::Came => " came",
         }
     }
 

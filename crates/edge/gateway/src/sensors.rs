@@ -4,6 +4,7 @@
 //! its start, while it was paused, or while it had no room for the sensor. Until then the reading is *awaited*, and no frame is made.
 //! That wait is the same under any program. How long a sample then counts is each duty's own [`ShelfLife`].
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -421,6 +422,14 @@ impl Sensors {
                 (sensor.recent, sensor.discarded, self.edition) = (Recent::default(), sensor.sampled, self.edition + 1);
             }
         }
+    }
+
+    /// The devices that have just come, and of which it [doubts](Sensors::doubts) a sample.
+    pub fn newcomers_in_doubt(&self, now: Instant) -> impl Iterator<Item = (&DeviceName, Instant)> {
+        let is_one =
+            move |id: SensorId, it: &Sensor| it.absence.came == now && self.doubts(id, it.shelf_lives.longest, now);
+        let all = self.ids.iter().filter(move |&(_, &id)| is_one(id, &self.sensors[id.0]));
+        BTreeSet::from_iter(all.map(|((device, _), _)| (device, now))).into_iter()
     }
 
     /// Whether it is a slow meter that is known to be alive, and may have given another gateway a later sample than any here.

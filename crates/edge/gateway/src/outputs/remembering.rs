@@ -67,7 +67,7 @@ impl Port {
             Topic::Unleased => {
                 (self.was_leased && self.debt().is_none()).then_some([Some(Number::ONE), None, None, None])
             }
-            Topic::Acted | Topic::Ahead => None,
+            Topic::Acted | Topic::Ahead | Topic::Came => None,
         }
     }
 }

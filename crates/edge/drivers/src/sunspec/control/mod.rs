@@ -323,7 +323,7 @@ impl Control {
     pub fn reverts_above(&self, failsafe: Number) -> Option<Number> {
         let (then, _) = self.layout.reversion.filter(|&(then, _)| !self.hides(then) && self.shows_a_timer())?;
         let kw = self.layout.scale.to_value(read(&self.block, then));
-        (kw.to_f64() > failsafe.to_f64() + ROUNDING * self.layout.scale.amount.to_f64()).then_some(kw)
+        (kw.to_f64() > self.would_hold(failsafe).to_f64() + ROUNDING * self.layout.scale.amount.to_f64()).then_some(kw)
     }
 
     pub fn sight(&self) -> Sight {
