@@ -94,11 +94,17 @@ fn a_root_or_a_leaf_that_fails_just_after_a_deploy_disturbs_no_inverter_that_sta
 
 #[test]
 fn a_retired_inverter_whose_plan_has_died_is_given_its_fail_safe() {
-    let stage = retire_f1i1();
-    let hosts = stage.hosts("p3");
-    let outcome = stage.fault(2.6, KILL, named(&hosts), 4.0).play();
-    let last = outcome.writes("oldest", "f1i1").find(|write| write.source != Source::Rule).unwrap();
-    assert!(last.value.to_f64() == -1.0 && outcome.seconds(last.at) < 3.6, "{last:?}");
+    let mut slow_saves = 0;
+    for stage in retire_f1i1().draws(8) {
+        let hosts = stage.hosts("p3");
+        let outcome = stage.fault(2.6, KILL, named(&hosts), 4.0).play();
+        // A deploy that is not saved before those die has its time from when it is.
+        let late = Some(outcome.seconds(outcome.record.operator[1].answered)).filter(|&saved| saved > 2.6);
+        slow_saves += usize::from(late.is_some());
+        let last = outcome.writes("oldest", "f1i1").find(|write| write.source != Source::Rule).unwrap();
+        assert!(last.value.to_f64() == -1.0 && outcome.seconds(last.at) < late.unwrap_or(2.6) + 1.0, "{last:?}");
+    }
+    assert!(slow_saves <= 2, "{slow_saves} of 8 deploys took over 0.6 s to save");
 }
 
 #[test]
