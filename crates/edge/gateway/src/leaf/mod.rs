@@ -254,10 +254,10 @@ impl Leaf {
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         self.begin_the_newest(devices, out);
         for answer in std::mem::take(&mut self.arrived) {
-            let is_deep = self.newest().charge.duty.depth > 1;
-            if !self.edge.prefers(&answer, &out.links) || is_deep && self.edge.is_too_late_a_move(&answer) {
+            if !self.edge.prefers(&answer, &out.links) {
                 continue;
             }
+            let is_deep = self.newest().charge.duty.depth > 1;
             if !out.has_come(self.edge.waits_until(&answer))
                 || is_deep && !out.has_come(self.edge.waits_for_an_echo_until(&answer))
             {

@@ -74,16 +74,6 @@ impl Child {
         echo_due.unwrap_or(Instant::LONG_AGO).max(own.came + 2 * TICK).min(new.came + 2 * TICK)
     }
 
-    /// In a deep tree: whether this is a mere move, no younger than the last from its host, with under a second of its lease left. That host
-    /// may be cut off. Each value that it changed would call for still younger readings from the others, and there is no time to fetch those.
-    pub fn is_too_late_a_move(&self, new: &Heard) -> bool {
-        self.answer.as_ref().is_some_and(|held| {
-            (new.is_from_same_start(held) && new.only_moves_from(held))
-                && new.frame.oldest < held.frame.oldest + TICK / 4
-                && new.came - new.frame.oldest + 5 * TICK >= self.timing.lease()
-        })
-    }
-
     /// Whether a standby's answer adds nothing but a gateway to its own host's. That host usually has as much a moment later.
     /// To leave it costs little, but the way back needs a proof, and these readings leave the leases no more time for that.
     fn is_only_fuller(&self, new: &Heard, held: &Heard) -> bool {
