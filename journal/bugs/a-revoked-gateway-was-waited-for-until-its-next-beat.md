@@ -7,3 +7,9 @@ To kill it cost nothing. The story is `a_revoked_gateway_fails_its_neighbours_sa
 
 **The cure.** Under a long lease, a child whose frame has been dropped is due at once, and so is given up in about a second, as under a lease of 2 s. The story then passed three times of three.
 The rule would be right under any lease. It is kept to long ones because at 2 s it gains nothing, and would change when packets go.
+
+## It still happens
+
+The story failed in the full tests, and then in 7 of 38 runs of two builds, as often before this round's work on speed as after. It failed in all six of those that were started together on a quiet machine, so it is probably a race between the hosts. **It is open again.**
+
+**Tried.** A twin that has yet to hear of the revocation could vouch for the gateway. With such word ignored, the story still failed in 1 run of 16, so that change was not kept.
