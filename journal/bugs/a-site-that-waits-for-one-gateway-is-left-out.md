@@ -23,4 +23,4 @@ Each step is as [rule 4](../../crates/edge/protocol/README.md#the-rules) says. B
 - The gateway could refuse that answer. It would then stay at its fail-safe, which is further from the right value.
 - The site could give its gateway up before the root gives up the site. That is the cure, but it changes [the budget of time](../one-budget-of-time.md) of every tree on slow links, and needs a whole search.
 
-**Test.** `known_issue_a_site_that_waits_for_one_gateway_has_no_other_left_out` allows this seed one omission, and nothing else.
+**Test.** `known_issue_a_site_that_waits_for_one_gateway_has_no_other_left_out` plays other draws of this seed. Its own has been redrawn since, and passes.
