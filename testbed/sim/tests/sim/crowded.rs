@@ -48,5 +48,5 @@ fn a_crowded_feeder_has_time_to_take_over_the_parent_or_a_child() {
 fn known_issue_a_crowded_feeder_has_time_to_take_over_from_a_pole_that_is_cut_off() {
     let failsafes = |stage: Stage| stage.play().failsafes().len() as f64;
     let draws = a_child_and_then_the_parent_meet(CUT).draws(24);
-    poletop_known::Issue { measure: "fail-safes", right: 0.0, worst: 20.0 }.is_on_average(1, draws, failsafes);
+    poletop_known::Issue { measure: "fail-safes", right: 0.0, worst: 6.0 }.is_on_average(1, draws, failsafes);
 }
