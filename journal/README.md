@@ -319,3 +319,15 @@ that day, and [docs/](../docs) says what is true now. A *record* has measurement
 | [What an override does to a device that no program has claimed](unclaimed-devices.md) | Yes |
 | [One verdict for each device](verdicts.md) | Yes |
 | [What programs share, as the tools see it](what-programs-share.md) | Yes |
+| [A check of homes that draws its cases](a-check-of-homes-that-draws-its-cases.md) | Yes |
+| [A change costs one message and its acknowledgement](cheap-changes.md) | Yes |
+| [A check of stops, tags and "confirmed" that draws its own cases](drawn-stops.md) | Yes |
+| [A check that one team cannot harm another](drawn-teams.md) | Yes |
+| [Memos](memos.md) | Yes |
+| [A halted rule overlooks the change that broke it](overlooking-a-change.md) | Yes |
+| [What cannot change a setpoint sends nothing](quiet-stops.md) | Yes |
+| [Nodes that are short of time rest, and sites return one by one](resting-and-letting-sites-in.md) | Yes |
+| [Changes to tests since release 0.6.0, reviewed](test-changes-since-0.6.0.md) | Yes |
+| [A check of latches, timers and commands that draws its cases](the-check-of-memory.md) | Yes |
+| [Nothing ends by one calendar](two-calendars.md) | Yes |
+| [A timer ends on the readings that prove it](witnesses.md) | Yes |

@@ -839,76 +839,110 @@ Mostly in `testbed`.
 
 ## Found in release 0.6.0, and in its fixes
 
-- [An MQTT backlog's old bad record withdraws a newer reading](a-backlogs-old-bad-record-withdraws-a-newer-reading.md) **Open.**
+- [An MQTT backlog's old bad record withdraws a newer reading](a-backlogs-old-bad-record-withdraws-a-newer-reading.md)
 - [A backup with a timed row that its program needs could not be restored](a-backup-with-a-needed-timed-row-cannot-be-restored.md)
 - [A blackout in one area failed the rest safe](a-blackout-in-one-area-failed-the-rest-safe.md)
+- [A blackout's end overloaded a core that had held the grid](a-blackouts-end-overloaded-a-core-for-good.md) **Open.**
 - [A blip on a link lost a cut until the next renewal](a-blip-lost-a-cut-until-the-next-renewal.md)
 - [When 10,000 meters reported on the minute, over half were dropped](a-burst-of-reports-was-dropped.md)
 - [A bus's trip rose to the fail-safe while the hosts were away](a-bus-trip-rose-to-the-failsafe.md)
-- [A client that restarts with new names has its power doubled, and then lost for good](a-client-that-restarts-with-new-names-loses-its-power-for-good.md) **Open.**
-- [A crash of the server on a stalled disk lifts a cut](a-crash-of-the-server-on-a-stalled-disk-lifts-a-cut.md) **Open.**
-- [A dark gateway delays a tag under a long lease](a-dark-gateway-delays-a-tag-under-a-long-lease.md) **Open.**
+- [A bus's tag is confirmed while an unclaimed inverter runs](a-buses-tag-is-confirmed-while-an-unclaimed-inverter-runs.md)
+- [A calendar that is put forward has a report act twice](a-calendar-that-is-put-forward-has-a-report-act-twice.md)
+- [A client that restarts with new names has its power doubled, and then lost for good](a-client-that-restarts-with-new-names-loses-its-power-for-good.md)
+- [A crash and a dark area keep the stop from an aggregator's other homes](a-crash-and-a-dark-area-keep-the-stop-from-an-aggregators-other-homes.md)
+- [A crash of the server on a stalled disk lifts a cut](a-crash-of-the-server-on-a-stalled-disk-lifts-a-cut.md)
+- [A cut-off pole's stale moves kept its standbys out](a-cut-off-poles-stale-moves-kept-its-standbys-out.md) **Open.**
+- [A dark gateway delays a tag under a long lease](a-dark-gateway-delays-a-tag-under-a-long-lease.md)
 - [A dark gateway elsewhere kept a returning one out](a-dark-gateway-elsewhere-kept-a-returning-one-out.md)
-- [A dark gateway keeps a latch on a total from tripping again](a-dark-gateway-keeps-a-latch-on-a-total-from-tripping-again.md) **Open.**
+- [A dark gateway keeps a latch on a total from tripping again](a-dark-gateway-keeps-a-latch-on-a-total-from-tripping-again.md)
 - [A dark gateway kept latches from tripping](a-dark-gateway-kept-latches-from-tripping.md)
 - [A clock that equipment once gave hid the gateway's own](a-dead-clock-hid-the-gateways.md)
+- [A dead gateway holds a timer's cut back under a long lease](a-dead-gateway-holds-a-timers-cut-back-under-a-long-lease.md)
 - [A dead quick sensor, or a meter that said it was faulty, went on counting](a-dead-or-faulty-sensor-went-on-counting.md)
-- [A deploy beside a dark gateway keeps latches from tripping](a-deploy-beside-a-dark-gateway-keeps-latches-from-tripping.md) **Open.**
-- [A deploy with no preview lifts a tag unnamed](a-deploy-with-no-preview-lifts-a-tag-unnamed.md) **Open.**
+- [A deploy beside a dark gateway keeps latches from tripping](a-deploy-beside-a-dark-gateway-keeps-latches-from-tripping.md)
+- [A deploy takes back a timer that has just ended](a-deploy-takes-back-a-timer-that-has-just-ended.md)
+- [A deploy that ends a derating lets a capped inverter go](a-deploy-that-ends-a-derating-lets-a-capped-inverter-go.md)
+- [A deploy with no preview lifts a tag unnamed](a-deploy-with-no-preview-lifts-a-tag-unnamed.md)
 - [A device that restarted with its gateway was left at full power](a-device-lost-the-lease-that-it-was-left.md)
 - [A draft in another program's tab undid a colleague's deploy](a-draft-in-another-programs-tab-undid-a-deploy.md)
 - [A driver written for release 0.6.0 gets no fail-safe after a reboot](a-driver-written-for-the-last-release-gets-no-failsafe-after-a-reboot.md)
+- [A dropped `hold` output is overdue for its program's lease](a-dropped-hold-output-is-overdue-for-its-programs-lease.md) **Open.**
 - [A dropped output lapsed to a fail-safe that its timer no longer gave](a-dropped-output-lapsed-to-an-old-failsafe.md)
 - [A dropped state, or a trip that had been reset, came back](a-dropped-state-came-back.md)
-- [A fault of main has a crew's tag refused](a-fault-of-main-has-a-crews-tag-refused.md) **Open.**
+- [A fail-safe went out under a plan that its own turn had replaced](a-failsafe-goes-out-under-a-plan-that-its-own-turn-replaced.md)
+- [A fault of main has a crew's tag refused](a-fault-of-main-has-a-crews-tag-refused.md)
 - [A feeder's trip rises to the fail-safe at its own gateway](a-feeders-trip-rises-to-the-failsafe-at-its-own-gateway.md) **Open.**
+- [A gateway keeps a stop from hosts that lack it](a-gateway-keeps-a-stop-from-hosts-that-lack-it.md)
 - [A gateway with no trusted clock loses a run that the historian missed](a-gateway-with-no-trusted-clock-loses-a-run-that-the-historian-missed.md) **Open.**
 - [A halt and a resume repeated a command to a breaker](a-halt-and-a-resume-repeat-a-command-to-a-switch.md)
-- [A halted program's faulty fail-safe lets its inverter go](a-halted-programs-faulty-failsafe-lets-its-inverter-go.md) **Open.**
+- [A halted fail-safe overlooks the tag that is then confirmed](a-halted-failsafe-overlooks-the-tag-that-is-then-confirmed.md)
+- [A halted program's faulty fail-safe lets its inverter go](a-halted-programs-faulty-failsafe-lets-its-inverter-go.md)
+- [A halted rule closes a switch under a confirmed tag](a-halted-rule-closes-a-switch-under-a-confirmed-tag.md)
+- [A halted rule overlooks the tag that is then confirmed](a-halted-rule-overlooks-the-tag-that-is-then-confirmed.md)
+- [A higher rating needs leave to shelve rows that hold nothing](a-higher-rating-needs-leave-to-shelve-rows-that-hold-nothing.md)
 - [A host that had restarted could not date its answer, or dated it seconds too old](a-host-could-not-date-its-answer.md)
-- [100,000 reports in a second lose nothing, but can cost a lease](a-hundred-thousand-reports-at-once-cost-a-lease.md)
-- [A keeper whose clock had stood still said that no stop was in force](a-keeper-whose-clock-has-stood-still-says-that-no-stop-is-in-force.md) **Open.**
+- [100,000 reports in a second lose nothing, but can cost a lease](a-hundred-thousand-reports-at-once-cost-a-lease.md) **Open.**
+- [A keeper whose clock had stood still said that no stop was in force](a-keeper-whose-clock-has-stood-still-says-that-no-stop-is-in-force.md)
 - [A large gateway stalled each minute, or was aborted](a-large-gateway-stalled-each-minute.md)
 - [A meter's last will withdrew nothing, and yesterday's withdrew a new reading](a-last-will-withdrew-nothing.md)
-- [A latch that was once reset misses a report from during a restart](a-latch-that-was-once-reset-misses-a-report-from-during-a-restart.md) **Open.**
-- [A leader's wrong calendar let a deploy drop a schedule unasked](a-leaders-wrong-calendar-lets-a-deploy-drop-a-schedule-unasked.md) **Open.**
-- [A lift was refused as too old after a keeper's clock had stood still](a-lift-is-refused-as-too-old-after-a-keepers-clock-has-stood-still.md) **Open.**
+- [A latch that was once reset misses a report from during a restart](a-latch-that-was-once-reset-misses-a-report-from-during-a-restart.md)
+- [A late plant hardly read its sockets, and understated its lag](a-late-plant-hardly-read-its-sockets.md)
+- [A leader's wrong calendar let a deploy drop a schedule unasked](a-leaders-wrong-calendar-lets-a-deploy-drop-a-schedule-unasked.md)
+- [A lease ran half a millisecond too long](a-lease-ran-half-a-millisecond-too-long.md) **Open.**
+- [A lift was refused as too old after a keeper's clock had stood still](a-lift-is-refused-as-too-old-after-a-keepers-clock-has-stood-still.md)
+- [A lift starts a tagged inverter that is on the move](a-lift-starts-a-tagged-inverter-that-is-on-the-move.md)
 - [A limited key filled the keepers](a-limited-key-filled-the-keepers.md)
 - [A limited key's deploys kept tags out, and took the grid's rollback away](a-limited-keys-deploys-held-others-up.md)
 - [A limited key's fact halted another team's protection](a-limited-keys-fact-halts-another-teams-trip.md)
-- [A limited key's replaced stop was called unconfirmed](a-limited-keys-replaced-stop-is-called-unconfirmed.md) **Open.**
+- [A limited key's range ends the record of energy](a-limited-keys-range-ends-the-record-of-energy.md)
+- [A limited key's replaced stop was called unconfirmed](a-limited-keys-replaced-stop-is-called-unconfirmed.md)
+- [A live report amid a backlog is withdrawn by its next bad record](a-live-report-amid-a-backlog-is-withdrawn-by-its-next-bad-record.md)
 - [A lone gateway that restarts beside a dark one stays in fail-safe](a-lone-gateway-that-restarts-beside-a-dark-one-stays-in-failsafe.md) **Open.**
 - [A long reversion timer is not started again after an inverter's power cut](a-long-timer-is-not-started-again-after-an-inverters-power-cut.md)
+- [A meter that moves to a restarted gateway lifts its cut](a-meter-that-moves-to-a-restarted-gateway-lifts-its-cut.md)
+- [A meter that repeats its last records has its will ignored](a-meter-that-repeats-its-last-records-has-its-will-ignored.md)
 - [A migration could be cut off between its two files](a-migration-could-be-cut-off-between-its-two-files.md)
 - [A move lifted an ended timer's cut](a-move-lifted-an-ended-timers-cut.md)
-- [A night's standby draw ends an inverter's power for good](a-nights-standby-draw-ends-an-inverters-power-for-good.md) **Open.**
+- [A move under a stop leaves an unclaimed inverter stopped for good](a-move-under-a-stop-leaves-an-unclaimed-inverter-stopped-for-good.md)
+- [A night's standby draw ends an inverter's power for good](a-nights-standby-draw-ends-an-inverters-power-for-good.md)
 - [An IEEE 2030.5 notification that was given up arrives after the stop](a-notification-that-was-given-up-arrives-after-the-stop.md)
 - [A numbered repeat was marked as no actuation](a-numbered-repeat-was-no-actuation.md)
 - [A pace held back a comparison, and a large step](a-pace-held-back-a-comparison.md)
 - [A pause hid a timer's dip](a-pause-hid-a-timers-dip.md)
-- [A pause in which hosts restart keeps a reading beyond its fresh](a-pause-in-which-hosts-restart-keeps-a-reading-beyond-its-fresh.md) **Open.**
-- [A paused gateway followed a schedule's row that had ended](a-paused-gateway-follows-a-schedules-row-that-has-ended.md) **Open.**
-- [A paused gateway raised a limit on a reading older than its `fresh`](a-paused-gateway-raises-a-limit-on-a-reading-older-than-its-fresh.md) **Open.**
+- [A pause in which hosts restart keeps a reading beyond its fresh](a-pause-in-which-hosts-restart-keeps-a-reading-beyond-its-fresh.md)
+- [A paused gateway followed a schedule's row that had ended](a-paused-gateway-follows-a-schedules-row-that-has-ended.md)
+- [A paused gateway raised a limit on a reading older than its `fresh`](a-paused-gateway-raises-a-limit-on-a-reading-older-than-its-fresh.md)
 - [A plain `--yes` lifted a crew's tag](a-plain-yes-lifted-a-crews-tag.md)
-- [A grid model lifted a tag under a plain `--yes`](a-plain-yes-lifts-a-tag-by-a-grid-model.md) **Open.**
-- [A plain `--yes` lifted a tag while its inverter was cut anyway](a-plain-yes-lifts-a-tag-while-its-inverter-is-cut.md) **Open.**
-- [A point that was never posted keeps every stop unconfirmed](a-point-that-was-never-posted-keeps-every-stop-unconfirmed.md) **Open.**
+- [A grid model lifted a tag under a plain `--yes`](a-plain-yes-lifts-a-tag-by-a-grid-model.md)
+- [A plain `--yes` lifted a tag while its inverter was cut anyway](a-plain-yes-lifts-a-tag-while-its-inverter-is-cut.md)
+- [A point that was never posted keeps every stop unconfirmed](a-point-that-was-never-posted-keeps-every-stop-unconfirmed.md)
+- [A poll at the end of a row frees a home with a slow clock](a-poll-at-the-end-of-a-row-frees-a-home-with-a-slow-clock.md)
 - [A preview hid what a change loosens](a-preview-hid-what-a-change-loosens.md)
 - [A program that redeclared a built-in fact shut out new IEEE 2030.5 clients](a-program-redeclared-a-built-in-fact.md)
-- [A socket client with `own_timer` that restarts with its gateway gets no fail-safe](a-rebooted-client-with-its-own-timer-gets-no-failsafe.md) **Open.**
-- [A release while its hosts are away loses a trip](a-release-while-its-hosts-are-away-loses-a-trip.md) **Open.**
+- [A put is never confirmed under a negative failsafe](a-put-is-never-confirmed-under-a-negative-failsafe.md)
+- [A reading waits as three hosts return](a-reading-waits-as-three-hosts-return.md) **Open.**
+- [A socket client with `own_timer` that restarts with its gateway gets no fail-safe](a-rebooted-client-with-its-own-timer-gets-no-failsafe.md)
+- [A release while its hosts are away loses a trip](a-release-while-its-hosts-are-away-loses-a-trip.md)
+- [A release while only its poles are away loses a trip](a-release-while-only-its-poles-are-away-loses-a-trip.md)
 - [A removed device kept its setpoint for a whole long lease](a-removed-device-kept-its-setpoint.md)
 - [A replaced configuration was not synced](a-replaced-configuration-was-not-synced.md)
-- [A report from during a restart opens no switch](a-report-from-during-a-restart-opens-no-switch.md) **Open.**
+- [A replaced inverter with other phases has no power for good](a-replaced-inverter-with-other-phases-has-no-power-for-good.md)
+- [A report from during a restart opens no switch](a-report-from-during-a-restart-opens-no-switch.md)
 - [A report from during a restart tripped no latch](a-report-from-during-a-restart-tripped-no-latch.md)
-- [A slow meter's report from during a gateway's restart trips no latch](a-report-from-during-a-restart-trips-no-latch.md) **Open.**
+- [A slow meter's report from during a gateway's restart trips no latch](a-report-from-during-a-restart-trips-no-latch.md)
 - [A restart brings a returning meter's old report back](a-restart-brings-a-returning-meters-old-report-back.md)
+- [A restart forgets that a slow meter has moved](a-restart-forgets-that-a-slow-meter-has-moved.md)
+- [A restart forgets the readings of its last write](a-restart-forgets-the-readings-of-its-last-write.md)
+- [A restart hides an override from a driver that was away](a-restart-hides-an-override-from-a-driver-that-was-away.md)
 - [After a restart, an over-voltage was ignored until the slow meters reported](a-restart-ignored-an-over-voltage-until-slow-meters-reported.md)
 - [A restart leaves an unclaimed inverter stopped for good](a-restart-leaves-an-unclaimed-inverter-stopped-for-good.md)
+- [A restore brings back a reset trip after a drop](a-restore-brings-back-a-reset-trip-after-a-drop.md)
 - [A restore ended a day's tag, since the keepers' calendars differed](a-restore-ends-a-days-tag-if-the-keepers-calendars-differ.md)
-- [A restore ends a day's tag if the new keepers' calendars are ahead](a-restore-ends-a-days-tag-if-the-new-keepers-calendars-are-ahead.md) **Open.**
-- [A restore on keepers with a fast calendar ended a day's tag](a-restore-ends-a-days-tag-if-the-new-keepers-calendars-are-fast.md) **Open.**
+- [A restore ends a day's tag if the new keepers' calendars are ahead](a-restore-ends-a-days-tag-if-the-new-keepers-calendars-are-ahead.md)
+- [A restore on keepers with a fast calendar ended a day's tag](a-restore-ends-a-days-tag-if-the-new-keepers-calendars-are-fast.md)
 - [A restore gives full power to an inverter that was claimed since the backup](a-restore-gives-full-power-to-an-inverter-claimed-since-the-backup.md)
+- [A restore with no record of a switch repeats its command](a-restore-with-no-record-of-a-switch-repeats-its-command.md)
+- [A returning output waits for the rows of the whole grid](a-returning-output-waits-for-the-whole-grids-rows.md)
 - [A rollback of a large removal lifted tripped latches](a-rollback-lifted-tripped-latches.md)
 - [A schedule that was saved after a restore was ignored, since the keepers' calendar was slow](a-schedule-saved-after-a-restore-is-ignored-if-the-calendar-is-slow.md)
 - [A second blackout ended every timed tag](a-second-blackout-ends-every-timed-tag.md)
@@ -916,53 +950,79 @@ Mostly in `testbed`.
 - [A serial answer is cut short by a checksum in its data](a-serial-answer-is-cut-short-by-a-checksum-in-its-data.md)
 - [A serial inverter's fail-safe waited 2 s for its identity to be read](a-serial-inverters-failsafe-waited-for-its-identity.md)
 - [A server on a new machine cannot cancel a withdrawn row](a-server-on-a-new-machine-cannot-cancel-a-withdrawn-row.md) **Open.**
-- [An IEEE 2030.5 server's old disk undoes the stop in a dark area](a-servers-old-disk-undoes-the-stop-in-a-dark-area.md) **Open.**
+- [A server's old disk lifts a cut on an older reading](a-servers-old-disk-lifts-a-cut-on-an-older-reading.md)
+- [An IEEE 2030.5 server's old disk undoes the stop in a dark area](a-servers-old-disk-undoes-the-stop-in-a-dark-area.md)
 - [A short outage lifted a cut under a long lease](a-short-outage-lifted-a-cut-under-a-long-lease.md)
-- [A site meter confirms no stop once its client has new names](a-site-meter-confirms-no-stop-once-its-client-has-new-names.md) **Open.**
+- [A silent server has the real client outlast a cut](a-silent-server-has-the-real-client-outlast-a-cut.md) **Open.**
+- [A silent single-phase inverter is not missed beside a total](a-silent-single-phase-inverter-is-not-missed-beside-a-total.md)
+- [A site meter confirms no stop once its client has new names](a-site-meter-confirms-no-stop-once-its-client-has-new-names.md)
+- [A site meter's voltage hides an inverter's average for good](a-site-meters-voltage-hides-an-inverters-average-for-good.md)
+- [A site that waits for one gateway is left out whole](a-site-that-waits-for-one-gateway-is-left-out.md)
+- [A sleeping inverter hides the voltage of another on a second phase](a-sleeping-inverter-hides-the-voltage-of-another-on-a-second-phase.md)
+- [A slip that loosens a cap halts `main`](a-slip-that-loosens-a-cap-halts-main.md)
 - [A dead gateway failed its neighbours safe, if its meter or their links were slow](a-slow-dead-gateway-failed-its-neighbours-safe.md)
 - [A slow inverter loses its long lease when its gateway restarts](a-slow-inverter-loses-its-long-lease-when-its-gateway-restarts.md) **Open.**
-- [A slow inverter that obeys is listed as `DISOBEYS`](a-slow-inverter-that-obeys-is-listed-as-disobeying.md) **Open.**
-- [A slow meter that moves goes back to an older report](a-slow-meter-that-moves-goes-back-to-an-older-report.md) **Open.**
+- [A slow inverter that obeys is listed as `DISOBEYS`](a-slow-inverter-that-obeys-is-listed-as-disobeying.md)
+- [A slow meter that moves goes back to an older report](a-slow-meter-that-moves-goes-back-to-an-older-report.md)
 - [A slow Modbus meter's change is dropped unless its sign of life moves in the same poll](a-slow-meters-change-is-dropped-unless-its-sign-of-life-moves-too.md)
-- [A socket client's power from before the stop confirms it](a-socket-clients-power-from-before-the-stop-confirms-it.md) **Open.**
-- [A stop was confirmed while an output that a restore had dropped ran on](a-stop-is-confirmed-while-an-output-that-a-restore-dropped-runs.md) **Open.**
+- [A socket client's power from before the stop confirms it](a-socket-clients-power-from-before-the-stop-confirms-it.md)
+- [A staggered row that is withdrawn holds the real client for good](a-staggered-row-that-is-withdrawn-holds-the-real-client-for-good.md)
+- [A standby put off the answer that a gateway needed](a-standby-put-off-the-answer-that-a-gateway-needed.md)
+- [A standby sent up only the newest plan](a-standby-sent-up-only-the-newest-plan.md)
+- [A standby's doubt kept out the first host's answer](a-standbys-doubt-kept-out-the-first-hosts-answer.md)
+- [A stop, an exempt inverter or an idle timer kept a still grid busy](a-still-grid-stayed-busy.md)
+- [A stop is confirmed at an inverter that keeps its reversion value](a-stop-is-confirmed-at-an-inverter-that-keeps-its-reversion-value.md)
+- [A stop was confirmed while an output that a restore had dropped ran on](a-stop-is-confirmed-while-an-output-that-a-restore-dropped-runs.md)
+- [A stop that is obeyed is called contradicted after two poles die](a-stop-that-is-obeyed-is-called-contradicted.md)
 - [A stop waited up to 26 s for a keepalive](a-stop-waited-for-a-keepalive.md)
 - [A stop waits for a keepalive behind a NAT that forgets early](a-stop-waits-for-a-keepalive-behind-a-nat-that-forgets-early.md) **Open.**
 - [A stop waits out the retries of an IEEE 2030.5 subscriber's last outage](a-stop-waits-out-the-retries-of-a-subscribers-last-outage.md)
 - [A switch was operated twice](a-switch-was-operated-twice.md)
 - [A tag is called in force at a battery that an override charges](a-tag-is-called-in-force-at-a-battery-that-an-override-charges.md)
+- [A tag is confirmed at a curtailed home that has not polled](a-tag-is-confirmed-at-a-curtailed-home-that-has-not-polled.md)
+- [A tag that a halted rule's totals overlook is confirmed](a-tag-that-a-halted-rules-totals-overlook-is-confirmed.md)
+- [A tag that acts through the rule that it breaks is refused](a-tag-that-acts-through-the-rule-that-it-breaks-is-refused.md)
 - [A tag that is confirmed under a stop lets go at the lift](a-tag-that-is-confirmed-under-a-stop-lets-go-at-the-lift.md)
+- [A timed override that a later leader finds never ends](a-timed-override-that-a-later-leader-finds-never-ends.md)
 - [A timed tag ended early after a keeper's clock had stood still](a-timed-tag-ends-early-after-a-keepers-clock-has-stood-still.md)
 - [A timer counted through a pause of three minutes](a-timer-counted-through-a-long-pause.md)
-- [A timer counts through a pause in which its hosts restart](a-timer-counts-through-a-pause-in-which-its-hosts-restart.md) **Open.**
-- [A timer counted through a pause of three minutes](a-timer-counts-through-a-pause-of-three-minutes.md) **Open.**
+- [A timer counts through a pause in which its hosts restart](a-timer-counts-through-a-pause-in-which-its-hosts-restart.md)
+- [A timer counted through a pause of three minutes](a-timer-counts-through-a-pause-of-three-minutes.md)
 - [A timer lets a short outage lift a cut under a long lease](a-timer-lets-a-short-outage-lift-a-cut-under-a-long-lease.md)
 - [A timer waited for every slow meter of its scope, or never ended](a-timer-waited-for-slow-meters.md)
-- [A timer waits for a neighbour that has just died](a-timer-waits-for-a-neighbour-that-has-just-died.md) **Open.**
+- [A timer waits for a neighbour that has just died](a-timer-waits-for-a-neighbour-that-has-just-died.md)
 - [A trip or a tag waited for a slow meter that its rule did not read](a-trip-waited-for-a-meter-that-it-did-not-read.md)
 - [A gateway that had been paused followed a row that had ended](a-woken-gateway-followed-an-ended-row.md)
-- [A worse answer was preferred](a-worse-answer-was-preferred.md)
+- [A worse answer was preferred](a-worse-answer-was-preferred.md) **Open.**
 - [`enrol accept` left a board at its old address](accept-leaves-an-enrolled-board-at-its-old-address.md)
-- [An area that was added since the backup ran on unseen after a restore](an-area-added-since-the-backup-runs-on-unseen-after-a-restore.md) **Open.**
-- [An area that missed a change of stop keeps the older bounds](an-area-that-missed-a-change-of-stop-keeps-the-older-bounds.md) **Open.**
+- [An area that was added since the backup ran on unseen after a restore](an-area-added-since-the-backup-runs-on-unseen-after-a-restore.md)
+- [An area that missed a change of stop keeps the older bounds](an-area-that-missed-a-change-of-stop-keeps-the-older-bounds.md)
+- [An `--at-least` overrules a covered row unasked](an-at-least-overrules-a-covered-row-unasked.md)
 - [An `--at-least` starts an inverter whose tag acts through a state](an-at-least-starts-an-inverter-whose-tag-acts-through-a-state.md)
 - [An `--at-least` was blamed for a tag's lost energy](an-at-least-was-blamed-for-a-tags-lost-energy.md)
+- [An --at-most ends an unclaimed battery's charging](an-at-most-ends-an-unclaimed-batterys-charging.md)
 - [An `--at-most` raises an inverter that no program has claimed](an-at-most-raises-an-inverter-that-no-program-has-claimed.md)
+- [An early plan loosened the fail-safe of a start that had written nothing](an-early-plan-loosens-the-failsafe-of-a-start-that-has-written-nothing.md)
 - [On a serial line with nothing to read, the adapter's echo stands in for a dead device](an-echo-stands-in-for-a-dead-write-only-device.md)
-- [An empty disk follows a deploy that slipped past a stop](an-empty-disk-follows-a-deploy-that-slipped-past-a-stop.md) **Open.**
-- [A model 704 inverter that restarts with its gateway is left at full power under a long lease](an-inverter-that-restarts-with-its-gateway-is-left-at-full-power.md) **Open.**
-- [An island of one substation controller lifts a living sensor's cut](an-island-of-one-substation-controller-lifts-a-living-sensors-cut.md) **Open.**
+- [An empty disk follows a deploy that slipped past a stop](an-empty-disk-follows-a-deploy-that-slipped-past-a-stop.md)
+- [An inverter that posts maxima is left out of its home](an-inverter-that-posts-maxima-is-left-out-of-its-home.md)
+- [A model 704 inverter that restarts with its gateway is left at full power under a long lease](an-inverter-that-restarts-with-its-gateway-is-left-at-full-power.md)
+- [An island of one substation controller lifts a living sensor's cut](an-island-of-one-substation-controller-lifts-a-living-sensors-cut.md)
 - [An island, or a move, lifted a living sensor's cut](an-island-or-a-move-lifted-a-living-sensors-cut.md)
 - [An old disk restarts a stopped battery that is read back](an-old-disk-restarts-a-stopped-battery-that-is-read-back.md)
-- [An old disk with an override undoes a stop that is not read back](an-old-disk-with-an-override-undoes-a-stop-that-is-not-read-back.md) **Open.**
-- [An old disk's fail-safe replaces a held value after a blackout](an-old-disks-failsafe-replaces-a-held-value-after-a-blackout.md) **Open.**
+- [An old disk with an override undoes a stop that is not read back](an-old-disk-with-an-override-undoes-a-stop-that-is-not-read-back.md)
+- [An old disk's fail-safe replaces a held value after a blackout](an-old-disks-failsafe-replaces-a-held-value-after-a-blackout.md)
 - [An old sample acted as a new one](an-old-sample-acted-as-a-new-one.md)
 - [An upgrade lifted an ended timer's cut](an-upgrade-lifted-an-ended-timers-cut.md)
 - [An upgrade withholds a switch's next command](an-upgrade-withholds-a-switchs-next-command.md)
+- [Another area's outage refuses a release](another-areas-outage-refuses-a-release.md) **Open.**
 - [Another program's `fresh` hid a gap from a timer](another-programs-fresh-hid-a-gap.md)
+- [Another team's columns turn SCADA's measurements invalid](another-teams-columns-turn-scadas-measurements-invalid.md)
 - [Another team's range or state had a crew's override or tag refused](another-teams-declarations-refused-a-tag.md)
 - [Another team's `fresh` had `watch` call a dead sensor's bus normal](another-teams-fresh-has-watch-call-a-dead-sensors-bus-normal.md)
+- [Another team's `fresh` invents a dead meter's energy](another-teams-fresh-invents-a-dead-meters-energy.md)
 - [Another team's input silenced the voltage alarm, and its fact turned SCADA's indication off](another-teams-names-silenced-the-alarms.md)
+- [Another team's view turns SCADA's over-voltage invalid](another-teams-view-turns-scadas-over-voltage-invalid.md) **Open.**
 - [An `--at-least` started a tagged inverter unasked](at-least-overrules-unasked.md)
 - [`--based-on` and `restore` undid a colleague's change unasked](based-on-and-restore-undid-changes-unasked.md)
 - [A rollback or a deploy took an output out of a stop](change-moves-a-stop.md)
@@ -975,7 +1035,7 @@ Mostly in `testbed`.
 - [With the keepers lost, `facts` said "No rows" while tags held](facts-listed-no-tag-after-a-loss.md)
 - [Five snags in the console with several programs](five-snags-in-the-console-with-several-programs.md)
 - [A gateway that was cut off just after its start closed a tagged switch](fresh-gateway-closes-a-tagged-switch.md)
-- [Full keepers had no memory to restore their own backup](full-keepers-have-no-memory-to-restore-their-own-backup.md) **Open.**
+- [Full keepers had no memory to restore their own backup](full-keepers-have-no-memory-to-restore-their-own-backup.md)
 - [Going back a release erased the report's causes](going-back-a-release-erased-the-reports-causes.md)
 - [Halts used up a program's rollback](halts-use-up-a-programs-rollback.md)
 - [The history mixed devices of two tables that share an id](history-mixes-devices-of-two-tables-that-share-an-id.md) **Open.**
@@ -985,37 +1045,40 @@ Mostly in `testbed`.
 - [Late local time in the hour that comes twice is taken for new](late-local-time-in-the-hour-that-comes-twice-is-taken-for-new.md) **Open.**
 - [A lift waited a whole lease for an inverter that had moved away](lift-waits-for-a-device-that-has-left.md)
 - [A lifted `--at-least` overtook an earlier tag](lifted-at-least-overtakes-a-tag.md)
+- [Lifted overrides and retired keys are kept for good](lifted-overrides-and-retired-keys-are-kept-for-good.md) **Open.**
 - [A model 123 inverter went to full power when its gateway died](model-123-timer-lifts-the-limit.md)
 - [The MQTT driver ignored every meter for the hour that comes twice](mqtt-ignored-the-hour-that-comes-twice.md)
 - [A gateway with an old or empty disk wrote a fail-safe above an override or an envelope](old-disks-failsafe-on-the-socket.md)
 - [The stop was confirmed while full power waited in the socket](old-values-waited-in-the-socket.md)
-- [One inverter's voltage hides another's in the same home](one-inverters-voltage-hides-anothers-in-the-same-home.md) **Open.**
-- [One lost or late message of a recovery cost seconds](one-late-message-of-a-recovery-cost-seconds.md)
+- [One home that is hung up on strands all of an aggregator's homes](one-home-that-is-hung-up-on-strands-all-of-an-aggregators-homes.md)
+- [One inverter's voltage hides another's in the same home](one-inverters-voltage-hides-anothers-in-the-same-home.md)
+- [One lost or late message of a recovery cost seconds](one-late-message-of-a-recovery-cost-seconds.md) **Open.**
 - [One program's fault had another team's tag refused](one-programs-fault-refused-anothers-tag.md)
-- [One program's sum that overflows has a crew's tag refused](one-programs-sum-that-overflows-has-a-crews-tag-refused.md) **Open.**
-- [One program's view that outgrows its limit has a crew's tag refused](one-programs-view-that-outgrows-its-limit-has-a-crews-tag-refused.md) **Open.**
+- [One program's sum that overflows has a crew's tag refused](one-programs-sum-that-overflows-has-a-crews-tag-refused.md)
+- [One program's view that outgrows its limit has a crew's tag refused](one-programs-view-that-outgrows-its-limit-has-a-crews-tag-refused.md)
 - [One slow meter made every SCADA point of its relation invalid](one-slow-meter-made-every-scada-point-invalid.md)
-- [Outputs failed safe until a slow meter reported](outputs-failed-safe-until-a-slow-meter-reported.md)
+- [Outputs failed safe until a slow meter reported](outputs-failed-safe-until-a-slow-meter-reported.md) **Open.**
 - [An override started a battery under a stop](override-beats-the-stop.md)
 - [An override missed an area that returned while there was no leader](override-misses-an-area-with-no-leader.md)
 - [A crew's override followed another team's topology](overrides-followed-another-teams-topology.md)
 - [A keeper whose clock had stood still said that no stop was in force](paused-keeper-said-that-no-stop-was-in-force.md)
 - [A power from before the stop confirmed it](power-from-before-the-stop-confirmed-it.md)
+- [Programs that overload a board only together were accepted](programs-that-overload-a-board-together-were-accepted.md)
 - [`put --wait` confirms a tag that has yet to pass through a state](put-wait-confirms-a-tag-that-has-yet-to-pass-through-a-state.md)
-- [Put wait exits with 0 for equipment that cannot be seen](put-wait-exits-with-0-for-equipment-that-cannot-be-seen.md) **Open.**
-- [Put wait for a bus's tag fails for a dead neighbour](put-wait-for-a-buses-tag-fails-for-a-dead-neighbour.md) **Open.**
+- [Put wait exits with 0 for equipment that cannot be seen](put-wait-exits-with-0-for-equipment-that-cannot-be-seen.md)
+- [Put wait for a bus's tag fails for a dead neighbour](put-wait-for-a-buses-tag-fails-for-a-dead-neighbour.md)
 - [`put --wait` said "In force" while the tagged inverter ran](put-wait-said-in-force-of-a-running-inverter.md)
 - [Renaming a table ended a crew's override, unsaid](rename-ends-an-override.md)
 - [A restore brought back an override that was lifted before an upgrade](restore-brings-back-a-lift-from-before-an-upgrade.md)
-- [A restore on empty keepers restarted a battery under a stop](restore-on-empty-keepers-restarts-a-battery-under-a-stop.md) **Open.**
+- [A restore on empty keepers restarted a battery under a stop](restore-on-empty-keepers-restarts-a-battery-under-a-stop.md)
 - [Retiring a misspelt operator's keys was called saved](retiring-a-misspelt-operators-keys-was-called-saved.md)
 - [Retiring all keys cut off a gateway that had no work yet](retiring-all-keys-cuts-off-a-gateway-that-has-no-work-yet.md)
-- [Retiring all keys cuts off an idle gateway that is switched off](retiring-all-keys-cuts-off-an-idle-gateway-that-is-switched-off.md) **Open.**
-- [Revoking a dead gateway loses a trip that its hosts have](revoking-a-dead-gateway-loses-a-trip-that-its-hosts-have.md) **Open.**
+- [Retiring all keys cuts off an idle gateway that is switched off](retiring-all-keys-cuts-off-an-idle-gateway-that-is-switched-off.md)
+- [Revoking a dead gateway loses a trip that its hosts have](revoking-a-dead-gateway-loses-a-trip-that-its-hosts-have.md)
 - [Rows that began a second late left gaps](rows-that-began-a-second-late-left-gaps.md)
 - [A running inverter was presumed to be at its fail-safe, and a limit was shown at a device that has none](running-inverter-presumed-at-its-failsafe.md)
 - [Under a long lease, SCADA cleared an over-voltage when a link broke for a few seconds](scada-cleared-an-over-voltage-in-a-blip.md)
-- [Under a long lease, a blip on a link has SCADA clear an over-voltage that the rules still act on](scada-clears-an-over-voltage-in-a-blip-under-a-long-lease.md) **Open.**
+- [Under a long lease, a blip on a link has SCADA clear an over-voltage that the rules still act on](scada-clears-an-over-voltage-in-a-blip-under-a-long-lease.md)
 - [The IEEE 2030.5 server hid its causes, showed a dead subscriber as well, and lost a connection point](sep2-causes-not-shown.md)
 - [A real IEEE 2030.5 client was freed from its limit and from the stop](sep2-client-freed-from-its-limit.md)
 - [A crash of the IEEE 2030.5 server lifted a cut on an older reading](sep2-crash-lifted-a-cut-on-an-older-reading.md)
@@ -1031,18 +1094,23 @@ Mostly in `testbed`.
 - [A row that was withdrawn over a restart was never cancelled](sep2-withdrawn-row-never-cancelled.md)
 - [A slow inverter that obeyed was listed as disobeying](slow-inverter-was-listed-as-disobeying.md)
 - [Splitting a program lifted a tripped latch](splitting-a-program-lifted-a-latch.md)
-- [Splitting a program lifts a latch that is not kept](splitting-a-program-lifts-a-latch-that-is-not-kept.md) **Open.**
+- [Splitting a program lifts a latch that is not kept](splitting-a-program-lifts-a-latch-that-is-not-kept.md)
 - [The stop was confirmed while the inverter's MQTT meter showed full power](stop-confirmed-against-its-mqtt-meter.md)
 - [The stop was confirmed for the wrong inverter, or by a keeper that did not know them all](stop-confirmed-for-the-wrong-inverter.md)
 - [The stop missed an inverter that no program had claimed](stop-misses-an-unclaimed-inverter.md)
 - [Silent strangers kept a DNP3 master, and its stop, out](strangers-kept-the-stop-from-dnp3.md)
+- [The judge did not know of halts](the-judge-did-not-know-of-halts.md)
+- [The judge did not know that a stop wins over an override](the-judge-did-not-know-that-a-stop-wins.md)
 - [A halt started two tagged inverters](the-last-tag-on-a-feeder-halts-its-program-and-starts-the-tagged-inverters.md)
 - [The MQTT driver went deaf in four ways, and could be made to hold 256 MiB](the-mqtt-driver-went-deaf.md)
+- [The search took a refusal under a stop for wrong](the-search-took-a-refusal-under-a-stop-for-wrong.md)
 - [A trip was lost by a release, a full disk, or a restart of its hosts](three-ways-to-lose-a-trip.md)
-- [Two fail-safes in a limited key's program had a crew's tag refused](two-failsafes-in-a-limited-keys-program-have-a-crews-tag-refused.md) **Open.**
-- [Under a stop, a limited key's program had a crew's tag refused](under-a-stop-a-limited-keys-program-has-a-crews-tag-refused.md) **Open.**
+- [Traffic can settle a second late after narrow links have healed](traffic-settles-a-second-late-after-narrow-links.md)
+- [Two fail-safes in a limited key's program had a crew's tag refused](two-failsafes-in-a-limited-keys-program-have-a-crews-tag-refused.md)
+- [Under a stop, a limited key's program had a crew's tag refused](under-a-stop-a-limited-keys-program-has-a-crews-tag-refused.md)
+- [Under a stop a shared output has a crew's tag refused](under-a-stop-a-shared-output-has-a-crews-tag-refused.md)
 - [A tag behind views of many rules let go in fail-safe](unfolding-gave-up-in-silence.md)
 - [An output that was left unwritten could not be overridden](unwritten-output-cannot-be-overridden.md)
-- [Watch shows a tag that the home has not heard of](watch-shows-a-tag-that-the-home-has-not-heard-of.md) **Open.**
+- [Watch shows a tag that the home has not heard of](watch-shows-a-tag-that-the-home-has-not-heard-of.md)
 - [Will that is published while the driver is down withdraws nothing](will-that-is-published-while-the-driver-is-down-withdraws-nothing.md) **Open.**
-- [With the keepers down, a dead gateway fails its feeder safe](with-the-keepers-down-a-dead-gateway-fails-its-feeder-safe.md) **Open.**
+- [With the keepers down, a dead gateway fails its feeder safe](with-the-keepers-down-a-dead-gateway-fails-its-feeder-safe.md)
