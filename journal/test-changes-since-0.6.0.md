@@ -22,3 +22,5 @@ A reviewer (a model) who wrote none of these changes read them, from 8b1e12f9 to
 | The IEEE 2030.5 property test | It allows 4 listed controls in place of 3, and newly bounds standing ones. | As strict, by an earlier review. Not judged again. |
 
 After that reading, the bound for the cut-off pole was lowered from 20 fail-safes to the 6 of its draw. One draw of 40 of `gateways_that_go_dark_together_under_a_hub…`, and one of `traffic_is_back_to_usual…`, were moved to bounded known issues, and nobody else has read those two. The first was not traced. Both tests are weaker by that draw.
+
+The change to the test of a clock that stands still has since been undone.

@@ -8,4 +8,4 @@
 
 **Fix.** Open.
 
-**Test.** `known_issue_a_lease_is_not_half_a_millisecond_too_long_after_a_poles_clock_has_stood_still` plays that seed. The first test plays the 39 others, and one more.
+**Test.** None. That seed shows it on 2211cfb0. Undoing [another change](a-cut-off-poles-stale-moves-kept-its-standbys-out.md) redrew it, which is no cure, and the test again holds all its 40 seeds to passing.

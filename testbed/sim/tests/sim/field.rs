@@ -136,28 +136,14 @@ fn a_clock_that_stands_still_for_less_than_a_lease_stretches_none() {
     }
 }
 
-fn with_a_clock_stopped_on_harsh_links(seed: u64) -> Stage {
-    let pole = ["p3", "p4", "s1a", "p9", "p11"][seed as usize % 5];
-    let mut stage = Stage::village("probe", 9.0).with_perfect_device_links();
-    (stage.0.seed, stage.0.links, stage.0.clocks_stop_in_pauses) = (seed, Conditions::HARSH, true);
-    stage.fault(2.0, Fault::Pause, named(&[pole]), 0.1 + 0.03 * (seed % 8) as f64)
-}
-
-/// It shows the known issue below.
-const STALE_SEED: u64 = 31;
-
 /// The links to gateways take no time, so they add nothing to an age that could make up for what was lost.
 #[test]
 fn a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease() {
-    (1..=41).filter(|&it| it != STALE_SEED).map(with_a_clock_stopped_on_harsh_links).for_each(assert_nothing_is_stale);
-}
-
-#[test]
-fn known_issue_a_lease_is_not_half_a_millisecond_too_long_after_a_poles_clock_has_stood_still() {
-    let Stage(scenario) = with_a_clock_stopped_on_harsh_links(STALE_SEED);
-    let verdict = poletop_verify::verify(&crate::outcome::simulate(&scenario, Default::default()).unwrap());
-    poletop_known::Issue { measure: "leases that are too long", right: 0.0, worst: 12.0 }
-        .is(verdict.violations.stale as f64);
+    for (seed, pole) in (1..=40).zip(["p4", "s1a", "p9", "p11", "p3"].into_iter().cycle()) {
+        let mut stage = Stage::village("probe", 9.0).with_perfect_device_links();
+        (stage.0.seed, stage.0.links, stage.0.clocks_stop_in_pauses) = (seed, Conditions::HARSH, true);
+        assert_nothing_is_stale(stage.fault(2.0, Fault::Pause, named(&[pole]), 0.1 + 0.03 * (seed % 8) as f64));
+    }
 }
 
 #[test]
