@@ -931,7 +931,7 @@ Mostly in `testbed`.
 - [A report from during a restart tripped no latch](a-report-from-during-a-restart-tripped-no-latch.md)
 - [A slow meter's report from during a gateway's restart trips no latch](a-report-from-during-a-restart-trips-no-latch.md)
 - [A restart brings a returning meter's old report back](a-restart-brings-a-returning-meters-old-report-back.md)
-- [A restart forgets that a slow meter has moved](a-restart-forgets-that-a-slow-meter-has-moved.md)
+- [A restart forgets that a slow meter has moved](a-restart-forgets-that-a-slow-meter-has-moved.md) **Open.**
 - [A restart forgets the readings of its last write](a-restart-forgets-the-readings-of-its-last-write.md)
 - [A restart hides an override from a driver that was away](a-restart-hides-an-override-from-a-driver-that-was-away.md)
 - [After a restart, an over-voltage was ignored until the slow meters reported](a-restart-ignored-an-over-voltage-until-slow-meters-reported.md)

@@ -11,3 +11,5 @@
 **Cost.** One row for such a meter. An empty disk still forgets.
 
 **Test.** The story [`a_restart_forgets_that_a_slow_meter_has_moved`](../../testbed/checks/bugs/tests/teams/a_restart_forgets_that_a_slow_meter_has_moved.py).
+
+**It is still open.** With that fix, the story fails in 8 runs of 8 on a504754b. The inverter gets its fail-safe, and a second later full power. That is not traced.
